@@ -129,6 +129,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [After its workers died, the daemon lost its lock and some receipts](provider/dead-workers-drop-the-lock.md)
 - [Intact files were slashed when their directory returned to a former name](provider/directory-returns-to-former-name.md)
 - [A link to a subdirectory made its challenges wait for all proofs](provider/directory-task-hides-challenges.md)
+- [After a recovery, a running daemon refused every download](provider/downloads-expire-after-a-recovery.md)
 - [One download of four hung files got all intact slots slashed](provider/downloads-of-hung-files.md)
 - [Files with an equal fingerprint displaced the path of an intact file](provider/equal-fingerprints-displace-path.md)
 - [A restart forgot where the daemon had found its files](provider/found-copy-forgotten-at-restart.md)

@@ -22,6 +22,8 @@ Below one extent per timeout every file gives up, and below the rate of escalati
 | A limit on requests per provider, starting at one | Two hung files in a row would condemn the provider and all of its intact files. The limit is per file, so the first eight requests are for eight files |
 | Drop the running requests at a stall | A store that is still running could append its record after the file was finished. Each request ends by itself |
 
+**What the first version broke.** A router that silently drops open connections cost 31 challenges, because the request's silence and the provider's ended together. A connection that has worked now gets half of the timeout. And two of four concurrent escalations still gave up, on an expired filing instead of an unknown one.
+
 **Cost.** A file's first extent travels alone, which adds one round trip. A filing that is repeated after an unknown result can use the quota twice.
 
 **Tests.** `rate_is_that_of_the_last_timeout_whatever_the_number_of_requests`, `suspension_is_no_silence_of_the_provider`, `silent_provider_gets_no_request_after_one_timeout` and `refusals_of_a_proxy_fail_no_file_while_others_arrive`. Only its reproducer covers the concurrent escalations.

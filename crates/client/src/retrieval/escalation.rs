@@ -95,9 +95,10 @@ impl Transfer<'_> {
             match client.file_extent_challenge(customer, &retriever.key, slot, extent_index).await {
                 Ok(challenge) => break challenge,
                 // Other customers share the provider's limit, so a filing can wait for many windows.
-                Err(ClientError::UnknownResult { .. })
-                    if cause.get().is_none()
-                        && retriever.filed_challenge_count.load(Relaxed) > filed_count => {}
+                Err(
+                    ClientError::UnknownResult { .. } | ClientError::Rejected(Rejection::TooLate),
+                ) if cause.get().is_none()
+                    && retriever.filed_challenge_count.load(Relaxed) > filed_count => {}
                 Err(error) => {
                     let _ = cause.set(describe_refusal(customer, error));
                     return Ok(Outcome::NotFiled);

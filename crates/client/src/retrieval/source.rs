@@ -174,13 +174,14 @@ impl ProviderSource {
         body: &mut Vec<u8>,
     ) -> Result<Result<(), Failure>, Stall> {
         let (timeout, started_at) = (self.timeout, self.get_waited_duration());
-        let received_at = Mutex::new(started_at);
+        // A connection that has worked gets half, which leaves time for a new one if a router has dropped it.
+        let expires_at = Mutex::new(started_at + timeout);
         let record_bytes = |byte_count: usize| {
             self.meter.lock().record_bytes(byte_count as u64);
-            *received_at.lock() = self.get_waited_duration();
+            *expires_at.lock() = self.get_waited_duration() + timeout / 2;
         };
         let check = || match self.check_progress(min_rate) {
-            Ok(()) if self.get_waited_duration() - *received_at.lock() >= timeout => Err(None),
+            Ok(()) if self.get_waited_duration() >= *expires_at.lock() => Err(None),
             result => result.map_err(Some),
         };
         let result = match self
@@ -189,7 +190,10 @@ impl ProviderSource {
         {
             Ok(result) => result,
             Err(Some(stall)) => return Err(stall),
-            Err(None) => Err(Failure::new(FailureKind::Busy, SILENCE_MESSAGE)),
+            Err(None) => {
+                self.idle_connections.lock().clear();
+                Err(Failure::new(FailureKind::Busy, SILENCE_MESSAGE))
+            }
         };
         let (extent_count, elapsed) =
             (signed.request.run.extent_count, self.get_waited_duration() - started_at);
@@ -213,7 +217,10 @@ impl ProviderSource {
         let idle =
             std::iter::from_fn(|| self.idle_connections.lock().pop()).find(|it| it.is_open());
         let mut connection = match idle {
-            Some(connection) => connection,
+            Some(connection) => {
+                record_bytes(0);
+                connection
+            }
             None => (target.connect().await)
                 .map_err(|error| Failure::new(classify_connect_error(&*error), error))?,
         };

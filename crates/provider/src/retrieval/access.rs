@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -73,10 +73,17 @@ pub(super) struct AccessControl {
     client: Client,
     provider: ProviderId,
     periods: watch::Receiver<Option<OpenPeriod>>,
-    /// A request from before this round may have been served by an earlier process.
-    start_round: OnceCell<Round>,
+    generation: Mutex<Arc<GenerationState>>,
     customers: LookupCache<SlotId, Option<CustomerId>>,
     keys: LookupCache<Account, PublicKey>,
+}
+
+/// What depends on rounds, which a recovery can set back.
+#[derive(Default)]
+struct GenerationState {
+    generation: u32,
+    /// A request that was signed by this round may have been served before this state existed.
+    start_round: OnceLock<Round>,
     replays: Mutex<ReplayFilter>,
 }
 
@@ -90,19 +97,29 @@ impl AccessControl {
             client: client.clone(),
             provider,
             periods,
-            start_round: OnceCell::new(),
+            generation: Mutex::default(),
             customers: LookupCache::new(),
             keys: LookupCache::new(),
-            replays: Mutex::default(),
         }
     }
 
-    async fn get_start_round(&self) -> Result<Round, ClientError> {
-        self.start_round.get_or_try_init(|| self.client.get_recent_round(Round(0))).await.copied()
+    /// Returns the state of the current generation, with its `start_round` and a recent round.
+    async fn load_state(&self) -> Result<(Arc<GenerationState>, Round, Round), ClientError> {
+        loop {
+            let generation = self.client.get_generation();
+            let round = self.client.get_recent_round(Round(0)).await?;
+            let mut state = self.generation.lock();
+            if generation == self.client.get_generation() {
+                if state.generation != generation {
+                    *state = Arc::new(GenerationState { generation, ..Default::default() });
+                }
+                return Ok((state.clone(), *state.start_round.get_or_init(|| round), round));
+            }
+        }
     }
 
     pub async fn record_start_round(&self) {
-        while self.get_start_round().await.is_err() {
+        while self.load_state().await.is_err() {
             sleep(RETRY_DELAY).await;
         }
     }
@@ -116,7 +133,8 @@ impl AccessControl {
         let (Self { client, .. }, request) = (self, &signed.request);
         let RetrievalRequest { requester, slot, expiry_round, nonce, .. } = *request;
         let owed = self.find_slot(request)?;
-        let round = self.check_expiry(request).await?;
+        let (state, start_round, round) = limit_lookup(self.load_state()).await?;
+        let signing_round = self.check_expiry(request, start_round, round)?;
 
         let customer = requester.get_customer();
         let fetch_customer = async { Ok(client.get_slot_terms(slot).await?.customer) };
@@ -142,7 +160,9 @@ impl AccessControl {
         if !signed.verify_signature(identity, get_key(signer).await?) {
             return Err(Refusal::Forbidden("the request is not signed with the current key"));
         }
-        match self.replays.lock().insert_request(round, signer, (expiry_round, nonce)) {
+        // So the `start_round` of any later process covers this request.
+        limit_lookup(client.get_recent_round(signing_round)).await?;
+        match state.replays.lock().insert_request(round, signer, (expiry_round, nonce)) {
             Freshness::New => Ok(owed),
             Freshness::Replayed => Err(Refusal::Replayed),
             Freshness::Forgotten => Err(Refusal::Expired),
@@ -172,14 +192,17 @@ impl AccessControl {
         Ok(owed)
     }
 
-    /// Returns a recent round.
-    async fn check_expiry(&self, request: &RetrievalRequest) -> Result<Round, Refusal> {
-        let start_round = limit_lookup(self.get_start_round()).await?;
-        let round = limit_lookup(self.client.get_recent_round(Round(0))).await?;
+    /// Returns the round in which `request` counts as signed.
+    fn check_expiry(
+        &self,
+        request: &RetrievalRequest,
+        start_round: Round,
+        round: Round,
+    ) -> Result<Round, Refusal> {
         let parameters = self.client.chain().latest_epoch().parameters();
         let lifetime_rounds = RetrievalRequest::compute_lifetime_rounds(parameters);
         if request.expiry_round <= round
-            || request.expiry_round < start_round.saturating_add(lifetime_rounds)
+            || request.expiry_round <= start_round.saturating_add(lifetime_rounds)
         {
             return Err(Refusal::Expired);
         }
@@ -189,6 +212,6 @@ impl AccessControl {
                 "expiry_round must be at most {max_round}"
             )));
         }
-        Ok(round)
+        Ok(Round(request.expiry_round.0 - lifetime_rounds))
     }
 }

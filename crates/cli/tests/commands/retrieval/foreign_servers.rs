@@ -193,3 +193,23 @@ fn refusals_of_a_proxy_fail_no_file_while_others_arrive() {
     ));
     assert!(is_success, "{rows:?} {errors}");
 }
+
+#[test]
+fn connection_that_stops_in_an_answer_is_replaced_before_the_provider_counts_as_silent() {
+    let market = Market::start(&[EXTENT], 0, |_| {});
+    let (_daemon, address) = market.start_server(FAST_SERVER);
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let url = start_mock(move |head, mut client| {
+        if REQUEST_COUNT.fetch_add(1, Relaxed) == 0 {
+            write!(client, "HTTP/1.1 200 OK\r\n\r\na")?;
+            return std::io::copy(&mut client, &mut std::io::sink()).map(drop);
+        }
+        let mut daemon = TcpStream::connect(&address)?;
+        write!(daemon, "{head}connection: close\r\n\r\n")?;
+        std::io::copy(&mut daemon, &mut client).map(drop)
+    });
+    assert_eq!(
+        market.retrieve_slot(0, "file", &format!("--url {url} --timeout 20s"))["result"],
+        "retrieved"
+    );
+}

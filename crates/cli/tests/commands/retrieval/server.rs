@@ -179,3 +179,45 @@ fn certificate_is_verified_and_reloaded_and_the_url_can_change() {
     let options = format!("--root-certificate second.pem --url https://{address}");
     assert_eq!(market.retrieve_slot(0, "b", &options)["result"], "retrieved");
 }
+
+#[test]
+fn request_that_is_dated_ahead_is_not_served_again_after_a_restart() {
+    let market = Market::start(&[10], 0, |_| {});
+    let ((mut daemon, address), chain) =
+        (market.start_server(FAST_SERVER), market.network.devnet.chain());
+    let lifetime_rounds =
+        RetrievalRequest::compute_lifetime_rounds(chain.latest_epoch().parameters());
+    let request = RetrievalRequest {
+        requester: Requester::Customer(CustomerId(0)),
+        provider: ProviderId(0),
+        slot: SlotId(0),
+        run: ExtentRun { first_extent: 0, extent_count: 1 },
+        expiry_round: fetch_round(&market) + lifetime_rounds + lifetime_rounds / 2,
+        nonce: 0,
+    };
+    let key = market.network.seed.derive_customer_seed(CustomerId(0)).to_signing_key();
+    let text = format_request(&request.sign(chain.identity(), &key));
+    wait_until(|| send_request(&address, &text) == "200");
+    daemon.stop_with_signal(Signal::KILL);
+    // A lagging validator can report an earlier checkpoint than the daemon had.
+    let round = fetch_round(&market);
+    wait_until(|| fetch_round(&market) >= round + 20);
+    let (mut daemon, address) = market.start_server(FAST_SERVER);
+    daemon.wait_for_output("period opened");
+    assert_eq!(send_request(&address, &text), "403 expired");
+}
+
+#[test]
+fn running_daemon_serves_downloads_after_a_recovery_has_set_the_rounds_back() {
+    let mut market = Market::start(&[10], 0, |_| {});
+    market.wait_for_customer();
+    market.network.restart_all(|validator| validator.back_up_data("backup"));
+    let backup_round = fetch_round(&market);
+    wait_until(|| fetch_round(&market) > backup_round + 400);
+    let (_daemon, _) = market.start_server(FAST_SERVER);
+    assert_eq!(market.retrieve_slot(0, "before", "")["result"], "retrieved");
+    let abandoned_round = fetch_round(&market);
+    market.network.recover_from_backup("backup");
+    wait_until(|| market.retrieve_slot(0, "after", "--timeout 5s")["result"] == "retrieved");
+    assert!(fetch_round(&market) + 50 < abandoned_round, "the chain has repeated the lost rounds");
+}
