@@ -16,7 +16,7 @@ CODE = re.compile(r"^ *```.*?^ *```|`[^`\n]*`", re.MULTILINE | re.DOTALL)
 FENCED_CODE = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
 TEST_LIST = re.compile(r"\bTests?: ((?:`[^`]+`,?\s*)+)")
 TEST_FUNCTION = re.compile(r"#\[(?:\w+::)?test\b.*\s+(?:#\[.*\s+)*(?:async )?fn (\w+)")
-FAILURE_WRAPPER = re.compile(r"\b(?:expect|allow)_failure\(")
+FAILURE_WRAPPER = re.compile(r"\bexpect_failure\(")
 BUG_INDEX_HEADER = """# Bugs
 
 Each entry records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
@@ -93,7 +93,7 @@ def find_test_problems(root: Path) -> Iterator[str]:
         if not names:
             yield f"{page}: {heading} names no test: add a sentence Test: `name`."
         elif wrapped_names.isdisjoint(names):
-            yield f"{page}: no test of {heading} is in a file with expect_failure or allow_failure"
+            yield f"{page}: no test of {heading} is in a file with expect_failure"
 
 
 def find_problems(root: Path) -> Iterator[str]:

@@ -1,7 +1,7 @@
 //! Random schedules that once failed. They are stored as data, so that a change of the generator
 //! cannot replace them. `proofledger-sim export SEED` writes such a file.
 
-use proofledger_expected_failure::{allow_failure, expect_failure};
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::Limits;
 
@@ -169,11 +169,15 @@ fn committee_changes_once_its_byzantine_candidates_behave() {
     run_checked(&load_schedule(1_402_000_083));
 }
 
-/// The links carry 180 kB/s, of which the steady traffic takes about 60%. Ten timings of 12 fail.
+/// The links carry 180 kB/s, of which the steady traffic takes about 60%. Most timings fail.
 #[test]
 fn known_issue_catch_up_on_a_nearly_full_link_is_late() {
     let mut schedule = load_schedule(1_403_000_447);
-    allow_failure("did not catch up", || drop(run_checked(&schedule)));
+    expect_failure("did not catch up", || {
+        for seed in schedule.seed..schedule.seed + 6 {
+            run_checked(&Schedule { seed, ..schedule.clone() });
+        }
+    });
     schedule.capacity.link_bytes_per_second = Some(585_000);
     run_checked(&schedule);
 }
