@@ -22,7 +22,7 @@ Below one extent per timeout every file gives up, and below the rate of escalati
 | A limit on requests per provider, starting at one | Two hung files in a row would condemn the provider and all of its intact files. The limit is per file, so the first eight requests are for eight files |
 | Drop the running requests at a stall | A store that is still running could append its record after the file was finished. Each request ends by itself |
 
-**What the first version broke.** A router that silently drops open connections cost 31 challenges, because the request's silence and the provider's ended together. A connection that has worked now gets half of the timeout. And two of four concurrent escalations still gave up, on an expired filing instead of an unknown one.
+**What the first version broke.** A router that silently drops open connections cost 31 challenges, because the request's silence and the provider's ended together. A connection that has worked now gets half of the timeout. And two of four concurrent escalations still gave up, on an expired filing instead of an unknown one. Two closed keep-alive connections, a timeout apart, ended a file that had only been refused in between.
 
 **Cost.** A file's first extent travels alone, which adds one round trip. A filing that is repeated after an unknown result can use the quota twice.
 

@@ -150,7 +150,7 @@ impl Transfer<'_> {
         let initial_backoff = Backoff::new(MIN_RETRY_DELAY.min(timeout / 8), timeout / 8);
         let (mut unsent, mut attempts) = (self.pending.clone(), FuturesUnordered::new());
         let (mut backoff, mut delay) = (initial_backoff, Duration::ZERO);
-        // The first failure since the last delivery, and the newest failure.
+        // The first failure since the last delivery or `Busy`, and the newest failure.
         let (mut failing_since, mut last_failure) = (None::<Duration>, None::<Failure>);
         // A file gets further requests only once one is answered quickly. So they do not divide a slow
         // link, and a file that hangs at the provider leaves the permits to the other files.
@@ -202,9 +202,9 @@ impl Transfer<'_> {
             }
             // A busy provider may be delivering other files, so only its stall ends the wait.
             let now = source.get_waited_duration();
-            if failure.kind != FailureKind::Busy
-                && now - *failing_since.get_or_insert(now) >= timeout
-            {
+            if failure.kind == FailureKind::Busy {
+                failing_since = None;
+            } else if now - *failing_since.get_or_insert(now) >= timeout {
                 max_attempts = 0;
             }
             last_failure = Some(failure);
