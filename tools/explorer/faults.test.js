@@ -1,6 +1,7 @@
 // What the explorer shows when providers and validators fail.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { before, describe, test } from "node:test";
 import { Devnet } from "./devnet.js";
 import { assertCellsOnScreen, getPanel, openView, page } from "./harness.js";
@@ -18,7 +19,7 @@ describe("after every slot is evicted", () => {
 
   test("an evicted slot shows nothing in green", async () => {
     await openView("slot/0/1");
-    await page.getByText("It was evicted after a missing proof").waitFor();
+    await page.getByText("It was evicted for missing proofs").waitFor();
     await getPanel("Verdict for period 1").getByText("not owed, not proved").waitFor();
     await getPanel("History")
       .getByRole("row", { name: /^0 missing / })
@@ -44,6 +45,71 @@ describe("after every slot is evicted", () => {
     await getPanel("Slashes").getByText("evicted").first().waitFor();
     await getPanel("Collateral").getByText("debt of 700").waitFor();
     await getPanel("Collateral").getByText("1,200 deposited").waitFor();
+  });
+
+  test("an eviction is shown whatever eviction_miss_count is now", async () => {
+    const json = await (await devnet.waitForResponse("v1/genesis")).json();
+    json.parameters.eviction_miss_count = 100;
+    await page.route("**/v1/genesis", (route) => route.fulfill({ json }));
+    await openView("provider/0");
+    await page.reload();
+    await getPanel("Slashes").getByText("evicted").first().waitFor();
+  });
+
+  test("filed challenges include those for extents", async () => {
+    const json = await (await devnet.waitForResponse("v1/customers/0")).json();
+    [json.extent_quota, json.remaining_extent_count] = [10, 6];
+    await page.route("**/v1/customers/0", (route) => route.fulfill({ json }));
+    await openView("customer/0");
+    const panel = page.getByRole("region", { name: /^Challenges filed/ });
+    await panel.getByText("4", { exact: true }).waitFor();
+  });
+
+  test("a refunded slash shows its refund on its page and in the export", async () => {
+    const path = "v1/periods/0/slots/0/explanation";
+    const { sequence, provider, amount } = (await (await devnet.waitForResponse(path)).json())
+      .slash;
+    const items = [{ slash_sequence: sequence, provider, amount, period: 77, reason: "appeal" }];
+    await page.route("**/v1/refunds?*", (route) =>
+      route.fulfill({ json: { items, next_cursor: null } }),
+    );
+    await openView("slot/0/0");
+    await page.getByText(`The market refunded slash ${sequence} in period 77.`).waitFor();
+    await openView(`provider/${provider}`);
+    const started = page.waitForEvent("download");
+    await getPanel("Slashes").getByRole("button", { name: "Export CSV" }).click();
+    const lines = readFileSync(await (await started).path(), "utf8")
+      .trim()
+      .split("\r\n");
+    assert.match(lines[0], /,refund_period$/);
+    assert.equal(lines.filter((line) => line.endsWith(",77")).length, 1);
+  });
+
+  test("an outage reports a failed export at once, and dates the figures after paging", async () => {
+    await openView("provider/0");
+    const button = getPanel("Slashes").getByRole("button", { name: "Export CSV" });
+    await button.waitFor();
+    await page.route("**/v1/**", (route) => route.abort());
+    const alert = page.getByRole("alert");
+    await alert.getByText("no connection. The figures below are from").waitFor();
+    await button.click();
+    await page.getByText("The export failed: no connection").waitFor();
+    await openView("provider/0?slashes=1-first");
+    await page.route("**/v1/**", (route) => route.fulfill({ status: 502, body: "" }));
+    await alert.getByText(/status 502.*The figures below are from/).waitFor();
+  });
+
+  test("a quorum that has just returned is not shown as absent", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    const peers = await (await devnet.waitForResponse("v1/validators")).json();
+    json.consensus.phase = "isolated";
+    for (const index of [1, 2, 3]) peers[index].round = json.consensus.round - 1;
+    await page.clock.install();
+    await page.clock.pauseAt(Date.now() + 60_000);
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.route("**/v1/validators", (route) => route.fulfill({ json: peers }));
+    await page.reload();
+    assert.doesNotMatch(await getPanel("Validators").innerText(), /unresponsive/);
   });
 
   test("a period without providers does not read as fully proved", async () => {
@@ -175,6 +241,7 @@ describe("after every slot is evicted", () => {
       await page.reload();
       await page.locator("header").getByText(phase.replace("_", " "), { exact: true }).waitFor();
       assert.doesNotMatch(await page.locator("#alert").innerText(), /quorum is lost|can halt/);
+      assert.doesNotMatch(await getPanel("Validators").innerText(), /disconnected/);
     }
   });
 

@@ -1,9 +1,10 @@
 // The views that a search leads to.
 
-/** @import { CertifiedCheckpoint, ChallengeInfo, ClosedChallenge, CustomerAccount, Explanation, Offer, Page_SlotHistoryEntry, PeriodSummary, ProviderAccount, Slash, SlotHistoryEntry, SlotInfo } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, ChallengeInfo, ClosedChallenge, CustomerAccount, Explanation, Offer, PeriodSummary, ProviderAccount, Refund, Slash, SlotHistoryEntry, SlotInfo } from "openapi-schema" */
 /** @import { Columns } from "./components.js" */
 /** @import { Network } from "./main.js" */
 /** @typedef {SlotInfo & { slash: Slash | null }} SlotState a slot with its slash in the open period */
+/** @typedef {Explanation & { refund?: Refund }} RefundedExplanation */
 
 import { ApiError, fetchJson, fetchOptionalJson } from "./api.js";
 import {
@@ -38,7 +39,7 @@ import {
   renderWithdrawals,
 } from "./lifecycle.js";
 import { renderPagedPanel } from "./paging.js";
-import { fetchRefund, renderEvents } from "./records.js";
+import { fetchRefund, fetchSlotChanges, renderEvents } from "./records.js";
 import { renderSlashTotal } from "./slash-total.js";
 
 const VERDICTS_PER_PAGE = 3;
@@ -124,7 +125,7 @@ export async function renderProvider(network, provider) {
       columns: PROVIDER_SLASH_COLUMNS,
       fetchRow: async (/** @type {Slash} */ slash) => ({
         ...slash,
-        is_eviction: await hasCausedEviction(network, slash),
+        is_eviction: await hasCausedEviction(slash),
         is_refunded: (await fetchRefund(slash)) !== undefined,
       }),
     }),
@@ -189,21 +190,15 @@ export async function renderProvider(network, provider) {
 }
 
 /**
- * Returns whether `slash` completes the misses that evict a slot, which its provider no longer holds.
- * @param {Network} network
+ * Returns whether the slot of `slash` was evicted at the end of its period.
  * @param {Slash} slash
  */
-async function hasCausedEviction({ epoch }, { slot, period, provider }) {
-  const missCount = epoch.parameters.eviction_miss_count;
-  if (!missCount || (await fetchJson(`slots/${slot}`)).provider === provider) return false;
-  /** @type {Page_SlotHistoryEntry} */
-  const { items } = await fetchJson(
-    `slots/${slot}/history?order=descending&cursor=${period}&limit=${missCount}`,
+async function hasCausedEviction({ slot, period }) {
+  const changes = await fetchSlotChanges(
+    slot,
+    `first_period=${period + 1}&last_period=${period + 1}&`,
   );
-  const misses = items.filter(
-    (entry) => entry.verdict === "missing" && entry.provider === provider,
-  );
-  return misses.length === missCount && misses[0].period === period;
+  return changes.some(({ reason }) => reason === "evicted");
 }
 
 /**
@@ -247,9 +242,15 @@ export async function renderCustomer(network, customer) {
     createProgressBar(account.remaining_count, account.challenge_quota),
     nextQuota === account.challenge_quota ? "" : `${formatNumber(nextQuota)} from the next period`,
   );
+  // In the period of its registration, a customer has nothing left although it has filed nothing.
+  const isNew = account.remaining_count === 0 && account.filed_count < account.challenge_quota;
+  const extentCount = isNew
+    ? 0
+    : (account.extent_quota ?? 0) - (account.remaining_extent_count ?? 0);
   const filed = createStatistic(
     `Challenges filed in period ${account.period}`,
-    formatNumber(account.filed_count),
+    formatNumber(account.filed_count + extentCount),
+    extentCount > 0 ? `${formatNumber(extentCount)} for extents` : "",
   );
   return [
     renderPublicKey(account.public_key, account.key_index),
@@ -291,8 +292,8 @@ export async function renderSlot(network, slot, lastPeriod) {
   });
   const olderPeriod = newestPeriod - VERDICTS_PER_PAGE;
   return [
-    renderSlashMessage(info),
-    renderOwnershipMessage(network, info),
+    await renderSlashMessage(info),
+    await renderOwnershipMessage(info),
     renderNotice(info),
     createPanel("State", fields),
     ...(await Promise.all(verdicts)),
@@ -435,15 +436,22 @@ function formatMissingProofs({ missing_count, owed_count, slot_count }) {
 
 /**
  * @param {string} path of an obligation
- * @returns {Promise<Explanation | null>}
+ * @returns {Promise<RefundedExplanation | null>}
  */
-function fetchExplanation(path) {
-  return fetchOptionalJson(`${path}/explanation`, "not_certified");
+async function fetchExplanation(path) {
+  const explanation = await fetchOptionalJson(`${path}/explanation`, "not_certified");
+  if (!explanation?.slash) return explanation;
+  return { ...explanation, refund: await fetchRefund(explanation.slash) };
+}
+
+/** @param {Refund} refund */
+function describeRefund({ slash_sequence, period }) {
+  return `The market refunded slash ${slash_sequence} in period ${period}.`;
 }
 
 /**
  * @param {string} path of an obligation
- * @param {Explanation | null} explanation
+ * @param {RefundedExplanation | null} explanation
  */
 function renderVerdict(path, explanation) {
   if (!explanation) {
@@ -458,6 +466,7 @@ function renderVerdict(path, explanation) {
     "verdict",
     renderVerdictBadge(explanation),
     ...explanation.sentences.map((sentence) => createElement("p", {}, sentence)),
+    explanation.refund ? createElement("p", {}, describeRefund(explanation.refund)) : "",
     createBlock(
       "actions",
       createDownloadLink(`${path}/verdict`, "Download evidence"),
@@ -548,35 +557,34 @@ function renderOfferMessage({ period, next_provider }, { provider, origin, is_ac
 }
 
 /** @param {SlotState} state */
-function renderSlashMessage({ slash }) {
+async function renderSlashMessage({ slash }) {
   if (!slash) return "";
+  const refund = await fetchRefund(slash);
   return createBlock(
     "message bad",
     `Slashed in period ${slash.period}: provider ${slash.provider} lost ${formatNumber(slash.amount)} of its collateral for missing `,
     slash.challenge == null
       ? "the proof"
       : createLink("challenge", slash.challenge, `challenge ${slash.challenge}`),
-    ".",
+    refund ? `. ${describeRefund(refund)}` : ".",
   );
 }
 
-/**
- * @param {Network} network
- * @param {SlotInfo} info
- */
-function renderOwnershipMessage({ epoch }, info) {
+/** @param {SlotInfo} info */
+async function renderOwnershipMessage(info) {
   const { provider, next_provider, period, offer } = info;
   if (offer) return renderOfferMessage(info, offer);
   if (next_provider != null) return "";
   if (provider != null) {
     return createBlock("message warning", `This slot is released when period ${period} closes.`);
   }
-  const missCount = epoch.parameters.eviction_miss_count;
-  const misses = missCount === 1 ? "a missing proof" : `${missCount} consecutive missing proofs`;
-  const eviction = missCount === 0 ? "" : `evicted after ${misses}, or `;
+  const changes = await fetchSlotChanges(info.slot, "");
+  const reason = changes.find((change) => change.previous_provider != null)?.reason;
+  const cause = reason === "evicted" ? "evicted for missing proofs" : "released";
   return createBlock(
     "message bad",
-    `No provider holds this slot, so nobody proves its data. It was ${eviction}released by the market or its provider.`,
+    "No provider holds this slot, so nobody proves its data.",
+    reason && reason !== "migrated" ? ` It was ${cause}.` : "",
   );
 }
 

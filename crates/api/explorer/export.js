@@ -1,8 +1,8 @@
-// Saves a whole list as a CSV file, with the fields that the API gives.
+// Saves a whole list as a CSV file, with the fields that the API gives. A slash also gets its refund.
 
 import { fetchJson } from "./api.js";
 import { createElement } from "./components.js";
-import { formatNumber } from "./format.js";
+import { findRefund, formatNumber } from "./format.js";
 
 const REQUEST_ROW_COUNT = 1000;
 /** The browser holds all rows in memory. */
@@ -15,19 +15,17 @@ const MAX_ROW_COUNT = 100_000;
  * @returns {Promise<number>} the row count
  */
 export async function exportList(path, fileName, itemName) {
-  const rows = [];
-  for (let cursorParameter = ""; ;) {
-    const page = await fetchJson(`${path}limit=${REQUEST_ROW_COUNT}${cursorParameter}`);
-    for (const item of page.items) {
-      rows.push(typeof item === "object" ? flattenItem(item) : { [itemName]: item });
-    }
-    if (rows.length > MAX_ROW_COUNT) {
-      const limit = formatNumber(MAX_ROW_COUNT);
-      throw new Error(`the list has more than ${limit} rows; use the command line`);
-    }
-    if (page.next_cursor === null) break;
-    cursorParameter = `&cursor=${page.next_cursor}`;
+  let items = await fetchItems(path);
+  if (path.startsWith("slashes?")) {
+    const refunds = Map.groupBy(await fetchItems("refunds?"), (refund) => refund.slash_sequence);
+    items = items.map((slash) => ({
+      ...slash,
+      refund_period: findRefund(refunds.get(slash.sequence) ?? [], slash)?.period,
+    }));
   }
+  const rows = items.map((item) =>
+    typeof item === "object" ? flattenItem(item) : { [itemName]: item },
+  );
   const headings = [...new Set(rows.flatMap(Object.keys))];
   const lines = [headings, ...rows.map((row) => headings.map((heading) => row[heading]))];
   // The byte order mark makes spreadsheets read UTF-8.
@@ -36,6 +34,24 @@ export async function exportList(path, fileName, itemName) {
   createElement("a", { href, download: fileName }).click();
   URL.revokeObjectURL(href);
   return rows.length;
+}
+
+/**
+ * @param {string} path of a paged endpoint, ending in `?` or `&`
+ * @returns {Promise<any[]>}
+ */
+async function fetchItems(path) {
+  const items = [];
+  for (let cursorParameter = ""; ;) {
+    const page = await fetchJson(`${path}limit=${REQUEST_ROW_COUNT}${cursorParameter}`);
+    items.push(...page.items);
+    if (items.length > MAX_ROW_COUNT) {
+      const limit = formatNumber(MAX_ROW_COUNT);
+      throw new Error(`the list has more than ${limit} rows; use the command line`);
+    }
+    if (page.next_cursor === null) return items;
+    cursorParameter = `&cursor=${page.next_cursor}`;
+  }
 }
 
 /**

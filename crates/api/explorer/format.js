@@ -74,3 +74,17 @@ export function formatSignedStake(epochs, certificate) {
     sumStake(epoch),
   );
 }
+
+/**
+ * Returns the one of `refunds` that gives the amount of a slash back to its provider.
+ * @param {import("openapi-schema").Refund[]} refunds
+ * @param {import("openapi-schema").Slash} slash
+ */
+export function findRefund(refunds, { sequence, provider, amount }) {
+  return refunds.find(
+    (refund) =>
+      refund.slash_sequence === sequence &&
+      refund.provider === provider &&
+      refund.amount === amount,
+  );
+}

@@ -26,6 +26,7 @@ const HEALTH_TONES = /** @type {const} */ ({
   equivocated: "bad",
   lagging: "warning",
   "not ready": "warning",
+  unconfirmed: "neutral",
   waiting: "neutral",
   healthy: "good",
 });
@@ -36,15 +37,23 @@ const HEALTH_TONES = /** @type {const} */ ({
  */
 export function rankValidators(network) {
   const severities = Object.keys(HEALTH_TONES);
-  const isStalled = network.status.consensus.phase === "isolated" && isQuorumConnected(network);
+  // Peers that have just returned, or that a restarted validator has yet to hear from, are not at fault.
+  const isStalled = confirmCondition(
+    "stalled",
+    network.status.consensus.phase === "isolated" && isQuorumConnected(network),
+  );
   const validators = network.epoch.validators.flatMap(({ id, entry }) => {
     // At a handover, `peers` can be those of the other committee.
     const peer = findPeer(network.peers, id);
     if (!peer) return [];
-    const health = classifyPeer(peer, network, isStalled);
+    const observedHealth = classifyPeer(peer, network, isStalled);
+    const isAbsent = observedHealth === "disconnected" || observedHealth === "lagging";
+    const isConfirmed = confirmCondition(`absent ${id}`, isAbsent);
+    const health = isAbsent && !isConfirmed ? "unconfirmed" : observedHealth;
     return {
       ...peer,
       ...entry,
+      observedHealth,
       health,
       tone: HEALTH_TONES[health],
     };
@@ -134,11 +143,12 @@ export function renderAlerts(network) {
   const isReady = phase === "ready";
   const lacksQuorum = phase === "isolated" || (!isReady && !isQuorumConnected(network));
   const isQuorumLost = confirmCondition("lost", lacksQuorum);
-  const risk = isReady ? describeQuorumRisk(network) : "";
+  const validators = rankValidators(network);
+  const risk = isReady ? describeQuorumRisk(network, validators) : "";
   const state = phase === "isolated" ? "waiting for a quorum" : formatName(phase);
   const cause = network.status.stale_reason ?? `this validator is ${state}`;
   const alerts = [
-    isQuorumLost && createBlock("message bad", describeLostQuorum(network)),
+    isQuorumLost && createBlock("message bad", describeLostQuorum(network, validators)),
     !isReady &&
       !(isQuorumLost && phase === "isolated") &&
       createBlock(
@@ -161,10 +171,11 @@ function formatNames(validators) {
 /**
  * Returns a text if some validators are absent, and the others are no quorum without their largest.
  * @param {Network} network
+ * @param {ReturnType<typeof rankValidators>} validators
  */
-function describeQuorumRisk(network) {
-  const { absent = [], present = [] } = Object.groupBy(rankValidators(network), ({ health }) =>
-    health === "disconnected" || health === "lagging" ? "absent" : "present",
+function describeQuorumRisk(network, validators) {
+  const { absent = [], present = [] } = Object.groupBy(validators, ({ observedHealth }) =>
+    observedHealth === "disconnected" || observedHealth === "lagging" ? "absent" : "present",
   );
   const stakes = present.map(({ stake }) => stake);
   const presentStake = stakes.reduce((sum, stake) => sum + stake, 0);
@@ -176,9 +187,12 @@ function describeQuorumRisk(network) {
   );
 }
 
-/** @param {Network} network */
-function describeLostQuorum(network) {
-  const absent = rankValidators(network).filter(
+/**
+ * @param {Network} network
+ * @param {ReturnType<typeof rankValidators>} validators
+ */
+function describeLostQuorum(network, validators) {
+  const absent = validators.filter(
     ({ health }) => health === "disconnected" || health === "unresponsive",
   );
   const absentStake = formatPercentage(

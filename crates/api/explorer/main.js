@@ -44,6 +44,7 @@ let currentPath;
 let refreshCount = 0;
 /** Whether the last navigation has yet to be rendered. */
 let isNavigating = false;
+/** When the figures on the page were fetched, or 0 while it has none. */
 let lastUpdateTimeMs = 0;
 let pollTimer = 0;
 
@@ -121,7 +122,8 @@ function showView(network, content) {
 function showFailure(error) {
   resetAlerts();
   const message = createErrorMessage(error);
-  if (!isNavigating) message.append(`. The figures below are from ${formatTime(lastUpdateTimeMs)}`);
+  if (lastUpdateTimeMs)
+    message.append(`. The figures below are from ${formatTime(lastUpdateTimeMs)}`);
   message.append(". Retrying each second.");
   updateChildren(identityArea, [createBadge("bad", "unreachable")]);
   updateChildren(alertArea, [message]);
@@ -145,7 +147,10 @@ async function refreshPage() {
 
 function handleNavigation() {
   const { path, view, identifiers } = parseRoute();
-  if (path !== currentPath) main.replaceChildren(createBlock("empty", "Loading"));
+  if (path !== currentPath) {
+    main.replaceChildren(createBlock("empty", "Loading"));
+    lastUpdateTimeMs = 0;
+  }
   currentPath = path;
   // A focused row would otherwise stay in the table of another page.
   /** @type {HTMLElement | null} */ (main.querySelector("td :focus"))?.blur();

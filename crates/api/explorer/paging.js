@@ -170,13 +170,24 @@ async function submitExport(form) {
   const { name = "", path = "", keyName = "" } = form.dataset;
   const runningState = "Exporting…";
   if (exportStates.get(path) === runningState) return;
-  exportStates.set(path, runningState);
+  showExportState(path, runningState);
   const fileName = `${parseRoute().path.replaceAll("/", "-")}-${name}.csv`;
   const state = await exportList(path, fileName, keyName).then(
     (rowCount) => `Exported ${formatNumber(rowCount)} ${rowCount === 1 ? "row" : "rows"}`,
     (error) => `The export failed: ${error.message}`,
   );
+  showExportState(path, state);
+}
+
+/**
+ * It does not wait for a refresh, because an outage allows none.
+ * @param {string} path
+ * @param {string} state
+ */
+function showExportState(path, state) {
   exportStates.set(path, state);
+  const selector = `form.export[data-path="${CSS.escape(path)}"] output`;
+  document.querySelector(selector)?.replaceChildren(state);
 }
 
 /** @param {Element} main */

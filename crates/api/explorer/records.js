@@ -1,11 +1,11 @@
 // Events, refunds and the slots without a provider.
 
-/** @import { Event, Page_Refund, Refund, Slash, UnownedSlot } from "openapi-schema" */
+/** @import { Event, Page_Event, Page_Refund, Refund, Slash, UnownedSlot } from "openapi-schema" */
 /** @import { Columns, Content } from "./components.js" */
 
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, createLink } from "./components.js";
-import { formatDateTime, formatName, formatNumber } from "./format.js";
+import { findRefund, formatDateTime, formatName, formatNumber } from "./format.js";
 import { renderPagedPanel } from "./paging.js";
 
 const MAX_LISTED_ITEMS = 5;
@@ -127,13 +127,19 @@ export function renderRecords() {
  * @param {Slash} slash
  * @returns {Promise<Refund | undefined>}
  */
-export async function fetchRefund({ sequence, provider, amount }) {
+export async function fetchRefund(slash) {
   /** @type {Page_Refund} */
-  const { items } = await fetchJson(`refunds?cursor=${sequence}&limit=1`);
-  return items.find(
-    (refund) =>
-      refund.slash_sequence === sequence &&
-      refund.provider === provider &&
-      refund.amount === amount,
-  );
+  const { items } = await fetchJson(`refunds?cursor=${slash.sequence}&limit=1`);
+  return findRefund(items, slash);
+}
+
+/**
+ * Returns the changes of provider or customer among the last events of `slot`, newest first.
+ * @param {number} slot
+ * @param {string} filter query parameters, each followed by `&`
+ */
+export async function fetchSlotChanges(slot, filter) {
+  /** @type {Page_Event} */
+  const { items } = await fetchJson(`events?slot=${slot}&${filter}order=descending&limit=100`);
+  return items.flatMap(({ body }) => ("slot_changed" in body ? [body.slot_changed] : []));
 }

@@ -90,6 +90,13 @@ async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> 
             format_count(quota.extent_quota, "extent", "extents")
         )
     };
+    // In the period of its registration, a customer has nothing left although it has filed nothing.
+    let is_new = account.remaining_count == 0 && account.filed_count < account.challenge_quota;
+    let filed_extent_count = if is_new {
+        0
+    } else {
+        account.extent_quota.saturating_sub(account.remaining_extent_count)
+    };
     print_state(
         stale_reason,
         &[
@@ -99,6 +106,7 @@ async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> 
             ("extents per period", account.extent_quota.to_string()),
             ("next period's quotas", account.next_quota.map_or("unknown".into(), describe_quota)),
             ("challenges filed", account.filed_count.to_string()),
+            ("extents filed", filed_extent_count.to_string()),
             ("challenges left", account.remaining_count.to_string()),
             ("extents left", account.remaining_extent_count.to_string()),
             ("renewal", describe_deadline(&connection.fetch_status().await?)),
