@@ -34,6 +34,7 @@ use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
 use crate::request_budget::RequestBudget;
 use crate::session::{ChunkCache, Heartbeats, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
+use crate::tls::list_validator_hosts;
 use crate::waits::FiledChallenges;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
@@ -46,7 +47,7 @@ pub struct ClientConfig {
     /// The validator to ask first. With `None`, each session and customer draws one of those with
     /// the lowest pings.
     pub first_choice: Option<ValidatorId>,
-    /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
+    /// Roots or validators' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
     /// The local address of every connection. With `None`, the operating system chooses it.
     pub source_address: Option<IpAddr>,
@@ -261,8 +262,12 @@ impl Client {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
         config.first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
         let network_time = Arc::<NetworkTime>::default();
-        let connection_settings =
-            ConnectionSettings::new(&config, &view.timing, network_time.clone())?;
+        let connection_settings = ConnectionSettings::new(
+            &config,
+            list_validator_hosts(&chain),
+            &view.timing,
+            network_time.clone(),
+        )?;
         let credentials = Arc::new(Credentials::new(chain.clone(), network_time.clone()));
         let created_at = Instant::now();
         let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));

@@ -1,9 +1,11 @@
 //! Which server certificates a client accepts.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use proofledger_types::Chain;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject};
@@ -24,9 +26,23 @@ pub(crate) enum ValidityCheck {
     AnyCertificate,
 }
 
-/// Trusts Mozilla's roots and every certificate in `trusted_pem`.
+/// Returns the hosts of the validators that `chain` knows.
+pub(crate) fn list_validator_hosts(chain: &Chain) -> Arc<[ServerName<'static>]> {
+    let members = chain.iter_epochs().flat_map(|epoch| epoch.members());
+    let ids = BTreeSet::from_iter(members.map(|member| member.id));
+    let listed_urls = chain.genesis().validators.iter().map(|entry| entry.api_url.clone());
+    let urls = ids.into_iter().map(|id| chain.get_addresses(id).api_url).chain(listed_urls);
+    let parse_host = |url: String| {
+        url.parse::<hyper::Uri>().ok()?.host()?.trim_matches(['[', ']']).to_owned().try_into().ok()
+    };
+    urls.filter_map(parse_host).collect()
+}
+
+/// Trusts Mozilla's roots and every certificate in `trusted_pem`. One that names any of `validator_hosts` is
+/// that validator's own, and is no root: its holder could otherwise answer for the whole committee.
 pub(crate) fn build_tls_config(
     trusted_pem: Option<&[u8]>,
+    validator_hosts: &[ServerName],
     validity_check: ValidityCheck,
 ) -> Result<rustls::ClientConfig, Box<dyn Error>> {
     let trusted: Vec<_> = CertificateDer::pem_slice_iter(trusted_pem.unwrap_or_default())
@@ -35,7 +51,8 @@ pub(crate) fn build_tls_config(
         return Err("it has no CERTIFICATE section".into());
     }
     let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
-    trusted.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
+    let is_root = |der: &&_| validator_hosts.iter().all(|host| check_name(der, host).is_err());
+    trusted.iter().filter(is_root).try_for_each(|certificate| roots.add(certificate.clone()))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let chain_verifier =
         WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
@@ -90,6 +107,12 @@ fn check_validity_and_name(
     if timestamp > validity.not_after.timestamp() {
         return Err(CertificateError::Expired.into());
     }
+    check_name(der, server_name)
+}
+
+fn check_name(der: &CertificateDer, server_name: &ServerName) -> Result<(), rustls::Error> {
+    let (_, certificate) =
+        x509_parser::parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?;
     // As in RFC 6125, the common name counts only if there is no `subjectAltName`.
     let mut common_names = certificate.subject().iter_common_name().flat_map(|name| name.as_str());
     if matches!(certificate.subject_alternative_name(), Ok(None))

@@ -12,6 +12,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use rustls::CertificateError::UnknownIssuer;
+use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -51,11 +52,13 @@ pub(crate) struct ConnectionSettings {
     next_busy_dial_at: Arc<Mutex<Instant>>,
     source_address: Option<IpAddr>,
     pub(super) tls: Arc<rustls::ClientConfig>,
+    validator_hosts: Arc<[ServerName<'static>]>,
 }
 
 impl ConnectionSettings {
     pub fn new(
         config: &ClientConfig,
+        validator_hosts: Arc<[ServerName<'static>]>,
         timing: &Timing,
         network_time: Arc<NetworkTime>,
     ) -> Result<Self, ClientError> {
@@ -68,16 +71,24 @@ impl ConnectionSettings {
             busy_dial_interval: timing.poll_interval / BUSY_DIALS_PER_POLL,
             next_busy_dial_at: Mutex::new(Instant::now()).into(),
             source_address: config.source_address,
-            tls: build_tls(config, ValidityCheck::LocalOrNetworkTime(network_time))?,
+            tls: build_tls(
+                config,
+                &validator_hosts,
+                ValidityCheck::LocalOrNetworkTime(network_time),
+            )?,
+            validator_hosts,
         })
     }
 
     pub fn ignore_validity_periods(&self, config: &ClientConfig) -> Result<Self, ClientError> {
-        Ok(Self { tls: build_tls(config, ValidityCheck::Skipped)?, ..self.clone() })
+        Ok(Self {
+            tls: build_tls(config, &self.validator_hosts, ValidityCheck::Skipped)?,
+            ..self.clone()
+        })
     }
 
     pub(super) fn ignore_certificates(&self, config: &ClientConfig) -> Result<Self, ClientError> {
-        Ok(Self { tls: build_tls(config, ValidityCheck::AnyCertificate)?, ..self.clone() })
+        Ok(Self { tls: build_tls(config, &[], ValidityCheck::AnyCertificate)?, ..self.clone() })
     }
 
     /// Returns whether a background request may dial a validator that has refused its last handshake.
@@ -180,9 +191,11 @@ impl ConnectionSettings {
 
 fn build_tls(
     config: &ClientConfig,
+    validator_hosts: &[ServerName],
     validity_check: ValidityCheck,
 ) -> Result<Arc<rustls::ClientConfig>, ClientError> {
-    let tls = build_tls_config(config.root_certificate_pem.as_deref(), validity_check);
+    let tls =
+        build_tls_config(config.root_certificate_pem.as_deref(), validator_hosts, validity_check);
     tls.map(Arc::new).map_err(|error| {
         ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
     })

@@ -30,9 +30,14 @@ impl ApiProbe {
     /// probe sends no secret and reads no data.
     pub fn new(parameters: &Parameters) -> Self {
         let config = ClientConfig::default();
-        let settings = ConnectionSettings::new(&config, &Timing::new(parameters), Arc::default())
-            .and_then(|settings| settings.ignore_certificates(&config))
-            .expect("the default configuration has no root_certificate_pem");
+        let settings = ConnectionSettings::new(
+            &config,
+            Arc::default(),
+            &Timing::new(parameters),
+            Arc::default(),
+        )
+        .and_then(|settings| settings.ignore_certificates(&config))
+        .expect("the default configuration has no root_certificate_pem");
         Self { settings, targets: Mutex::default() }
     }
 

@@ -263,3 +263,14 @@ async fn probe_accepts_an_untrusted_certificate_but_no_error_and_reuses_no_conne
     assert_eq!(network.list_requests("/v1/heartbeats").len(), 3);
     wait_until(async || network.count_open_connections() == 0).await;
 }
+
+#[tokio::test]
+async fn own_certificate_of_a_validator_cannot_issue_another() {
+    for own in [build_ca_parameters(HOST, None), build_ca_parameters("validator", Some(HOST))] {
+        let [key, own_key] = std::array::from_fn(|_| KeyPair::generate().unwrap());
+        let own_pem = own.self_signed(&own_key).unwrap().pem();
+        let parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
+        let issued = parameters.signed_by(&key, &Issuer::new(own, own_key)).unwrap();
+        assert_refused(query_server(&issued, &key, Some(own_pem)).await, "UnknownIssuer");
+    }
+}
