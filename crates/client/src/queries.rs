@@ -11,7 +11,6 @@ use proofledger_types::{
 use serde::de::DeserializeOwned;
 
 use crate::endpoint::Endpoint;
-use crate::record_queries::lacks_slot_state;
 use crate::{Client, ClientError, Pager};
 
 pub(crate) fn join_providers(providers: &[ProviderId]) -> String {
@@ -147,7 +146,7 @@ impl Client {
         for validator in committee.iter_validators() {
             let lacks_slot =
                 info.verdict == Verdict::Answered && info.proof.find_challenged_slot().is_none();
-            if !(lacks_slot || lacks_slot_state(&info.proof))
+            if !(lacks_slot || info.proof.lacks_slot_state())
                 || committee.exceeds_one_third(asked.stake())
             {
                 break;

@@ -37,14 +37,6 @@ pub struct CertifiedEntries<T> {
     pub checkpoint: Checkpoint,
 }
 
-/// Returns whether the checkpoint of `proof` certifies the slot's state, but `proof` omits it.
-pub(crate) fn lacks_slot_state(proof: &VerdictProof) -> bool {
-    let details = proof.details.as_ref();
-    details.is_some_and(|details| {
-        details.chunk.get_states_root().is_some() && details.slot_state.is_none()
-    })
-}
-
 /// The query then fails over. It is no fault of the validator, whose backfill may be incomplete.
 fn report_absent_states(period: Period) -> ClientError {
     ClientError::InvalidList(format!("it lacks the slots' states in period {period}"))
@@ -212,7 +204,7 @@ impl Client {
                 return Err(ClientError::InvalidList(format!("it omits periods of {periods:?}")));
             }
             if let Some(index) =
-                proofs.iter().position(|proof| needs_states && lacks_slot_state(proof))
+                proofs.iter().position(|proof| needs_states && proof.lacks_slot_state())
             {
                 return Err(report_absent_states(periods.start + index as Period));
             }

@@ -266,6 +266,13 @@ impl VerdictProof {
         Some(self.details.as_ref()?.slot_state.as_ref()?.state)
     }
 
+    /// Returns whether the checkpoint certifies the slot's state, but the proof omits it.
+    pub fn lacks_slot_state(&self) -> bool {
+        self.details.as_ref().is_some_and(|details| {
+            details.chunk.get_states_root().is_some() && details.slot_state.is_none()
+        })
+    }
+
     /// Returns what the challenge has demanded, if it is an extent challenge. It verifies nothing.
     pub fn find_challenged_extent(&self) -> Option<ChallengedExtent> {
         let Obligation::Response { challenge } = self.obligation else { return None };

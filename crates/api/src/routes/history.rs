@@ -238,7 +238,12 @@ async fn list_slot_history(
     format: Format,
 ) -> ApiResult {
     let summarize_verdict = |VerdictInfo { proof, slash, .. }| {
-        SlotHistoryEntry::new(proof.certified.checkpoint.period - 1, &proof, slash)
+        let period = proof.certified.checkpoint.period - 1;
+        // An entry without the state would read as that of a slot without a customer.
+        match proof.lacks_slot_state() {
+            true => Err(HistoryError::SlotStatesUnknown(period)),
+            false => Ok(SlotHistoryEntry::new(period, &proof, slash)),
+        }
     };
     answer_slot_verdicts(state, slot, query, format, summarize_verdict).await
 }
@@ -255,7 +260,7 @@ async fn list_slot_verdicts(
     Query(query): Query<SlotHistoryQuery>,
     format: Format,
 ) -> ApiResult {
-    answer_slot_verdicts(state, slot, query, format, |info| info).await
+    answer_slot_verdicts(state, slot, query, format, Ok).await
 }
 
 async fn answer_slot_verdicts<T: BorshSerialize + Serialize + 'static>(
@@ -263,7 +268,7 @@ async fn answer_slot_verdicts<T: BorshSerialize + Serialize + 'static>(
     slot: SlotId,
     query: SlotHistoryQuery,
     format: Format,
-    build_item: fn(VerdictInfo) -> T,
+    build_item: fn(VerdictInfo) -> Result<T, HistoryError>,
 ) -> ApiResult {
     let SlotHistoryQuery { cursor, order, limit: PageLimit(limit) } = query;
     let get_states = read_recent_states(&state);
@@ -291,7 +296,7 @@ async fn answer_slot_verdicts<T: BorshSerialize + Serialize + 'static>(
             SortOrder::Ascending => history.add_slot_states(slot, proofs.rev(), &get_states),
             SortOrder::Descending => history.add_slot_states(slot, proofs, &get_states),
         }?;
-        let items = Vec::from_iter(items.into_iter().map(build_item));
+        let items = items.into_iter().map(build_item).collect::<Result<_, _>>()?;
         Ok(format.encode_response(&Page { items, next_cursor }))
     });
     response.await

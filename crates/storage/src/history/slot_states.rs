@@ -181,6 +181,7 @@ impl History {
     }
 
     /// Says who last lost each of the ascending `slots`, which have no provider in the open `period`.
+    /// It fails if a gap can hold the answer.
     pub fn add_last_providers(&self, period: Period, slots: &mut [UnownedSlot]) -> Result<()> {
         let view = self.begin_read()?;
         let is_opening_stored = match period.checked_sub(1) {
@@ -215,6 +216,9 @@ impl History {
                         unknown_count -= 1;
                     }
                 }
+            }
+            if unknown_count > 0 && first_sequence > 0 {
+                return Err(HistoryError::SlotStatesUnknown(period));
             }
         }
         Ok(())

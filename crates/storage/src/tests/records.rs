@@ -279,14 +279,14 @@ fn gap_hides_only_what_needs_its_events() {
             reason,
             offer,
         }];
-        history.add_last_providers(PERIOD_COUNT, &mut slots).unwrap();
-        slots[0].last_provider.zip(slots[0].since_period)
+        let result = history.add_last_providers(PERIOD_COUNT, &mut slots);
+        result.map(|()| slots[0].last_provider.zip(slots[0].since_period))
     };
-    assert_eq!(find_last_provider(), None);
+    assert!(matches!(find_last_provider(), Err(HistoryError::SlotStatesUnknown(_))));
 
     archive_records(&storage, RECORDS[2..4].iter().rev());
     assert_eq!(prove_states(history, 13, 0..1), [Some(get_state(13, 0))]);
-    assert_eq!(find_last_provider(), Some((ProviderId(13 % 7), 2)));
+    assert_eq!(find_last_provider().unwrap(), Some((ProviderId(13 % 7), 2)));
     assert_events(history, &RECORDS);
 }
 
