@@ -151,7 +151,7 @@ impl<'a> AccountMonitor<'a> {
         ensure!(checkpoint.commit_round >= min_round, "the status precedes round {min_round}");
         self.report_challenges(&checkpoint, &statuses.first().context("no status")?.status);
         self.report_slashes(client, &checkpoint).await?;
-        self.report_evictions(client, progress).await
+        self.report_evictions(client, &checkpoint).await
     }
 
     fn report_collateral(
@@ -238,20 +238,16 @@ impl<'a> AccountMonitor<'a> {
         Ok(result?)
     }
 
-    async fn report_evictions(
-        &mut self,
-        client: &Client,
-        progress: &SessionProgress,
-    ) -> Result<()> {
-        let period = progress.period;
+    async fn report_evictions(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
+        let (period, provider) = (checkpoint.period, self.reported.provider);
         let owed_slots =
             self.observer.get_owed_slots(period).context("the owed slots are unknown")?;
-        let evicted = self.history.update_evictions(client, period, &owed_slots).await?;
+        let evicted =
+            self.history.update_evictions(client, provider, checkpoint, &owed_slots).await?;
         self.metrics.evicted_slots.set(self.history.evicted_slots.len() as u64);
         if !evicted.is_empty() {
             error!(
-                "evicted after {} consecutive missing proofs: slots {}; only the marketplace can assign them again",
-                client.chain().latest_epoch().parameters().eviction_miss_count,
+                "evicted after consecutive missing proofs: slots {}; only the marketplace can assign them again",
                 format_slots(evicted.iter())
             );
         }

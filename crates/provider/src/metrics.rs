@@ -1,13 +1,38 @@
 //! Prometheus metrics.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use prometheus_client::metrics::{counter::Counter, gauge};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::{MetricType, counter::Counter, gauge};
 use prometheus_client::registry::Registry;
 
 use crate::log_limit::LogLimit;
 
 type Gauge = gauge::Gauge<u64, std::sync::atomic::AtomicU64>;
+
+/// It has no sample until it is set. An alert on its increase would take an initial 0 for a value.
+#[derive(Clone, Debug, Default)]
+pub struct LazyGauge(Arc<OnceLock<Gauge>>);
+
+impl LazyGauge {
+    /// Returns the previous value, or 0.
+    pub fn set(&self, value: u64) -> u64 {
+        let gauge = self.0.get().cloned().unwrap_or_default();
+        let previous = gauge.set(value);
+        self.0.get_or_init(|| gauge);
+        previous
+    }
+}
+
+impl EncodeMetric for LazyGauge {
+    fn encode(&self, encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.get().map_or(Ok(()), |gauge| gauge.encode(encoder))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
 
 macro_rules! define_metrics {
     ($($name:ident: $kind:ty = $help:literal,)*) => {
@@ -35,7 +60,7 @@ define_metrics! {
     open_challenges: Gauge = "Challenges without a counted response",
     collateral: Gauge = "Certified collateral",
     pending_deposit: Gauge = "Collateral that is added when the next period opens",
-    debt: Gauge = "What slashes could not take; that much collateral covers no slot",
+    debt: LazyGauge = "What slashes could not take; that much collateral covers no slot",
     deadline_earliest_seconds: Gauge = "The period's deadline cannot pass sooner than this",
     status_age_seconds: Gauge = "The age of the newest certified status",
     deadline_at_risk: Gauge = "1 while a deadline is at risk; the log names the cause",
@@ -50,7 +75,7 @@ define_metrics! {
     slashes: Gauge = "The provider's slashes since genesis",
     slashed_amount: Gauge = "The collateral that those slashes took",
     recently_slashed: Gauge = "1 if there is a slash for the open period or one of the two before it",
-    evicted_slots: Gauge = "Slots that the provider has lost by eviction",
+    evicted_slots: LazyGauge = "Slots that the provider has lost by eviction",
     released_slots: Gauge = "Slots that were released for lack of collateral, and are offered again",
     pending_offers: Gauge = "Offered slots that are not accepted yet",
     offers_without_file: Gauge = "Pending offers whose file is not found, or has another size or digest",
@@ -91,4 +116,19 @@ impl Metrics {
             tracing::error!("{message}; check the disk of the state directory");
         }
     }
+}
+
+#[test]
+fn gauges_of_past_losses_have_no_sample_until_they_are_known() {
+    let metrics = Metrics::default();
+    let list_samples = || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &metrics.build_registry()).unwrap();
+        let samples = text.lines().filter_map(|line| line.strip_prefix("proofledger_provider_"));
+        let is_lazy = |line: &&str| line.starts_with("debt ") || line.starts_with("evicted_slots ");
+        Vec::from_iter(samples.filter(is_lazy).map(String::from))
+    };
+    assert_eq!(list_samples(), [""; 0]);
+    _ = (metrics.debt.set(0), metrics.evicted_slots.set(1));
+    assert_eq!(list_samples(), ["debt 0", "evicted_slots 1"]);
 }

@@ -1,9 +1,12 @@
-//! A provider's slashes, and the evictions that follow from them.
+//! A provider's slashes and evictions.
 
 use std::collections::{BTreeSet, HashMap};
 
 use proofledger_client::{Client, ClientError};
-use proofledger_types::{Amount, Obligation, OwedSlot, Period, ProviderId, Slash, SlotId, Verdict};
+use proofledger_types::{
+    Amount, Chain, Checkpoint, EventBody, EventSubject, Obligation, OwedSlot, Period, ProviderId,
+    Slash, SlotChangeReason, SlotId, Verdict,
+};
 
 /// A summary of one validator's list. Its size is bounded by the slots that the provider ever had.
 #[derive(Default)]
@@ -12,6 +15,8 @@ pub struct SlashHistory {
     pub slashed_amount: Amount,
     pub last_slash: Option<Slash>,
     pub evicted_slots: BTreeSet<SlotId>,
+    next_event_sequence: u64,
+    /// Only for the periods before protocol version 5, which have no events.
     streaks: HashMap<SlotId, Streak>,
 }
 
@@ -41,6 +46,7 @@ impl SlashHistory {
         certified_count: u64,
         mut handle_slash: impl FnMut(&Slash),
     ) -> Result<(), ClientError> {
+        let first_logged_period = find_first_logged_period(client.chain());
         let mut next_cursor = Some(self.get_next_sequence());
         while let Some(cursor) = next_cursor.filter(|&cursor| cursor < certified_count) {
             let page = client.list_slashes(Some(provider)).with_cursor(cursor).fetch_page().await?;
@@ -49,6 +55,9 @@ impl SlashHistory {
                 if slash.provider == provider && sequences.contains(&slash.sequence) {
                     handle_slash(&slash);
                     self.add_slash(slash);
+                    if slash.period < first_logged_period {
+                        self.extend_streak(slash);
+                    }
                 }
             }
             next_cursor = page.next_cursor;
@@ -60,7 +69,9 @@ impl SlashHistory {
         self.slash_count += 1;
         self.slashed_amount = self.slashed_amount.saturating_add(slash.amount);
         self.last_slash = Some(slash);
-        let Slash { slot, period, challenge, .. } = slash;
+    }
+
+    fn extend_streak(&mut self, Slash { slot, period, challenge, .. }: Slash) {
         let first = Streak { last_period: period, length: 1, challenge_period: None };
         let streak = self.streaks.entry(slot).or_insert(first);
         if period > streak.last_period {
@@ -70,20 +81,51 @@ impl SlashHistory {
         streak.challenge_period = streak.challenge_period.max(challenge.map(|_| period));
     }
 
-    /// Returns the newly evicted slots. `owed_slots` are those of `period`, in ascending order.
+    /// Returns the slots that were newly evicted up to `checkpoint`. `owed_slots` are those of its period, in
+    /// ascending order.
     pub async fn update_evictions(
         &mut self,
         client: &Client,
-        period: Period,
+        provider: ProviderId,
+        checkpoint: &Checkpoint,
         owed_slots: &[OwedSlot],
     ) -> Result<Vec<SlotId>, ClientError> {
-        let miss_count = client.chain().latest_epoch().parameters().eviction_miss_count;
+        let mut evicted = self.evicted_slots.clone();
+        evicted.extend(self.derive_unlogged_evictions(client, owed_slots).await?);
+        let (mut next_sequence, end) = (self.next_event_sequence, checkpoint.get_event_range().end);
+        let mut next_cursor = Some(next_sequence).filter(|_| self.slash_count > 0);
+        while let Some(cursor) = next_cursor.filter(|&cursor| cursor < end) {
+            let pager = client.list_events(Some(EventSubject::Provider(provider)));
+            let page = pager.with_cursor(cursor).fetch_page().await?;
+            for event in page.items.into_iter().take_while(|event| event.sequence < end) {
+                next_sequence = next_sequence.max(event.sequence + 1);
+                let EventBody::SlotChanged(change) = event.body else { continue };
+                if change.provider == Some(provider) {
+                    evicted.remove(&change.slot);
+                } else if change.reason == SlotChangeReason::Evicted
+                    && change.previous_provider == Some(provider)
+                {
+                    evicted.insert(change.slot);
+                }
+            }
+            next_cursor = page.next_cursor;
+        }
+        let new_slots = evicted.difference(&self.evicted_slots).copied().collect();
+        (self.evicted_slots, self.next_event_sequence) = (evicted, next_sequence);
+        self.streaks.clear();
+        Ok(new_slots)
+    }
+
+    /// Before protocol version 5, `eviction_miss_count` was always that of genesis.
+    async fn derive_unlogged_evictions(
+        &self,
+        client: &Client,
+        owed_slots: &[OwedSlot],
+    ) -> Result<Vec<SlotId>, ClientError> {
+        let miss_count = client.chain().genesis_epoch().parameters().eviction_miss_count;
         let is_owed = |slot| owed_slots.binary_search_by_key(&slot, |owed| owed.slot).is_ok();
-        let has_ended = |slot, streak: &Streak| {
-            (1..=streak.length).contains(&miss_count)
-                && streak.last_period < period
-                && !is_owed(slot)
-        };
+        let has_ended =
+            |slot, streak: &Streak| (1..=streak.length).contains(&miss_count) && !is_owed(slot);
         let mut evicted = Vec::new();
         for (&slot, streak) in
             self.streaks.iter().filter(|&(&slot, streak)| has_ended(slot, streak))
@@ -98,12 +140,15 @@ impl SlashHistory {
             }
             evicted.extend(is_evicted.then_some(slot));
         }
-        evicted.sort_unstable();
-        self.streaks.retain(|&slot, streak| !has_ended(slot, streak));
-        self.evicted_slots.retain(|&slot| !is_owed(slot));
-        self.evicted_slots.extend(&evicted);
         Ok(evicted)
     }
+}
+
+/// Returns the first period whose end the events record.
+fn find_first_logged_period(chain: &Chain) -> Period {
+    let closed = chain.iter_epochs().zip(chain.iter_handovers());
+    let unlogged = closed.take_while(|(epoch, _)| !epoch.config().keeps_records);
+    unlogged.last().map_or(0, |(_, handover)| handover.certified.checkpoint.period)
 }
 
 /// Lists the first slots of `slots`, and counts the rest.

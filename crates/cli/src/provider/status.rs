@@ -143,10 +143,9 @@ async fn fetch_history(
 ) -> Result<SlashHistory> {
     let mut history = SlashHistory::default();
     history.fetch_slashes(client, status.provider, checkpoint.slash_count, |_| ()).await?;
-    if history.slash_count > 0 && client.chain().latest_epoch().parameters().eviction_miss_count > 0
-    {
+    if history.slash_count > 0 {
         let owed_slots = ProviderNeeds::fetch(client, status.provider).await?.owed_slots;
-        history.update_evictions(client, checkpoint.period, &owed_slots).await?;
+        history.update_evictions(client, status.provider, checkpoint, &owed_slots).await?;
     }
     Ok(history)
 }

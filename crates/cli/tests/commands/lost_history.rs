@@ -244,3 +244,16 @@ fn lost_identifier_is_given_to_another_record_only_if_a_row_states_it() {
     directory.run_command("market assign --from-csv slots.csv");
     directory.assert_output(&lost[2], "Assigned slot 7");
 }
+
+#[test]
+fn evictions_are_not_judged_by_a_later_eviction_miss_count() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        let parameters = &mut config.parameters;
+        (parameters.period_rounds, parameters.eviction_miss_count) = (80, 1);
+        (parameters.exit_notice_periods, parameters.unbonding_periods) = (Some(1), Some(2));
+    });
+    network.wait_for_deadline(0);
+    network.change_epoch("propose-parameters --set eviction_miss_count=100");
+    let status = network.directory.query_json("provider status --provider 0");
+    assert_eq!(status["evicted_slots"], serde_json::json!([0, 1, 2]));
+}

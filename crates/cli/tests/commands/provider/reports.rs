@@ -40,7 +40,7 @@ fn slashes_and_evictions_during_an_outage_are_reported() {
     let mut agent = network.start_agent(0, METRICS_OPTION);
     agent.wait_for_output("of collateral, for slots 0, 1, 2");
     agent.wait_for_output(&format!(" to {}", INITIAL_COLLATERAL - Amount(amount)));
-    agent.wait_for_output("evicted after 2 consecutive missing proofs: slots 0, 1, 2");
+    agent.wait_for_output("evicted after consecutive missing proofs: slots 0, 1, 2");
     let names = ["slashes", "slashed_amount", "evicted_slots", "status_stale"];
     assert_eq!(names.map(|name| fetch_metric(&agent, name)), [slash_count, amount, 3, 0]);
     assert!(fetch_metric(&agent, "missed_obligations_total") >= 6);
