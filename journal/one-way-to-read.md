@@ -28,7 +28,7 @@ The second exists because the barrier costs a connection to every validator and 
 | --- | --- |
 | Queries, lists, `explain`, `report`, statements, `history export`, `provider status` and `scrub`; Python's queries and verdicts | The barrier. With `--allow-stale`, the commands take anything |
 | `provider drain`, the selection of `provider fetch`, the market's and providers' operations | The barrier, with no option |
-| The daemon's exit for a wrong key | The barrier. One unmarked answer only decides whether to ask |
+| The daemon's exit for a wrong key | The barrier. One answer, or the certified status, only decides whether to ask |
 | `--follow` | A new barrier for each batch, and the checkpoint of its last row. Until it has a row, it derives its cursor again |
 | `slashes --follow --no-verify` | One validator's stream, as the option says, and unmarked answers for the generation every 10 s |
 | `wait_for_verdict`, `wait_for_extent`, and so `challenge`, `explain --wait`, `--escalate` and Python's waits | A certificate, unmarked answers for its generation, and the slot and generation that the client recorded when it filed the challenge |

@@ -60,10 +60,12 @@ impl Client {
         // The validators that have not answered: those asked since the last hedge delay, and the others.
         let (mut awaited, mut overdue) = (Vec::new(), BTreeSet::new());
         loop {
-            while !is_enough(
-                committee,
-                best_stake + self.shared.view.load().sum_stake(awaited.iter().copied()),
-            ) && !(self.has_limited_failover && errors.len() >= MAX_LIMITED_FAILURES)
+            let may_ask = !self.has_limited_failover || errors.len() < MAX_LIMITED_FAILURES;
+            while may_ask
+                && !is_enough(
+                    committee,
+                    best_stake + self.shared.view.load().sum_stake(awaited.iter().copied()),
+                )
                 && let Some(validator) = candidates.next()
             {
                 let attempt = fetch(self.get_current_endpoint(validator));
@@ -83,6 +85,8 @@ impl Client {
                 Err(error) => {
                     if error.is_refusal() {
                         refusers.insert(committee, validator);
+                    } else {
+                        self.shared.silent_validators.record_silence([validator].into_iter());
                     }
                     errors.push(error);
                     continue;

@@ -288,7 +288,7 @@ async fn wait_for_other_key(
         let fetch_key =
             async |client: Client| Ok(client.get_provider(provider).await?.get_current_key());
         // Only a difference needs the confirmation, which takes a connection to every validator.
-        let result = match fetch_key(client.refuse_stale_answers().with_limited_failover()).await {
+        let result = match fetch_key(client.with_limited_failover()).await {
             Ok(key) if !is_own(key) => match Connection::try_open_current(client, None).await {
                 Ok(connection) => connection.fetch_agreed(fetch_key).await,
                 Err(error) => Err(error),

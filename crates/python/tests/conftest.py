@@ -21,8 +21,8 @@ def run_process(arguments: str, directory: Path) -> Iterator[subprocess.Popen[st
 
 
 @contextmanager
-def run_devnet(directory: Path) -> Iterator[Path]:
-    with run_process("devnet --directory network --set period_rounds=150", directory) as devnet:
+def run_devnet(directory: Path, options: str = "") -> Iterator[Path]:
+    with run_process(f"devnet --directory network --set period_rounds=150 {options}", directory) as devnet:
         assert any("The network is ready" in line for line in devnet.stdout)
         yield directory / "network"
 

@@ -25,6 +25,7 @@ mod retrieval;
 mod rewriting_proxy;
 mod slashes;
 mod slow_link;
+mod stale_answers;
 mod stale_backups;
 mod unmask;
 mod upgrade;
