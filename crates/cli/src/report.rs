@@ -36,7 +36,7 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
   proofledger report --manifest survey.csv --first-period 0 --last-period 719 --output survey.jsonl")]
 pub struct ReportArguments {
     /// A CSV file with the column `slot`, or the output of `proofledger commitment`. If a row has
-    /// commitments, the command fails unless its slot has one of them
+    /// commitments, the command fails unless its slot has one of them, and likewise for `size_bytes`
     #[arg(long, value_name = "FILE")]
     manifest: PathBuf,
     /// A row without a slot means all slots that store its file for this customer now
@@ -53,8 +53,8 @@ pub struct ReportArguments {
     network: NetworkOptions,
 }
 
-/// The number of a row, and the commitments of which its slot must have one, if any.
-type ManifestRow = (u64, Vec<Digest>);
+/// The number of a row, the commitments of which its slot must have one, if any, and its size.
+type ManifestRow = (u64, Vec<Digest>, Option<u64>);
 
 /// A row has a slot, or else commitments and the command `has_customer`.
 fn read_manifest(path: &Path, has_customer: bool) -> Result<Vec<(Option<SlotId>, ManifestRow)>> {
@@ -68,7 +68,8 @@ fn read_manifest(path: &Path, has_customer: bool) -> Result<Vec<(Option<SlotId>,
         let is_resolved = !row.has_value("slot") && !commitments.is_empty();
         ensure!(has_customer || !is_resolved, "the row has no slot; look it up with --customer");
         let slot = (!is_resolved).then(|| row.parse_integer("slot").map(SlotId)).transpose()?;
-        Ok((slot, (row.number, commitments)))
+        let size_bytes = row.has_value("size_bytes").then(|| row.parse_integer("size_bytes"));
+        Ok((slot, (row.number, commitments, size_bytes.transpose()?)))
     };
     let table = Table::read_file(path)?;
     let has_slots = table.parse_rows(&["slot"], |_| Ok(())).is_ok();
@@ -176,19 +177,27 @@ impl ReportArguments {
         let (_, verdicts) = fetch_evidence(connection, period, &slots).await?.verify_contents()?;
         let mut states = verdicts.into_iter().map(|verdict| verdict.state);
         for (&slot, rows) in manifest {
-            let actual = match states.next().flatten() {
-                Some(state) => state.commitment,
+            let (actual, actual_bytes) = match states.next().flatten() {
+                Some(state) => (state.commitment, state.size_bytes),
                 None => {
-                    let fetch =
-                        async |client: Client| Ok(client.get_slot(slot).await?.content.commitment);
-                    connection.fetch_agreed(fetch).await?
+                    let fetch = async |client: Client| Ok(client.get_slot(slot).await?.content);
+                    let content = connection.fetch_agreed(fetch).await?;
+                    (content.commitment, content.size_bytes)
                 }
             };
-            for (number, expected) in rows {
+            for (number, expected, expected_bytes) in rows {
                 ensure_coded!(
                     expected.is_empty() || expected.contains(&actual),
                     InvalidInput,
                     "{}: row {number}: slot {slot} has another file, with the commitment {actual}",
+                    self.manifest.display()
+                );
+                let expected_bytes = expected_bytes.unwrap_or(actual_bytes);
+                ensure_coded!(
+                    actual_bytes == expected_bytes,
+                    InvalidInput,
+                    "{}: row {number}: slot {slot} has {actual_bytes} bytes, but size_bytes is \
+                     {expected_bytes}, so its proofs do not cover the file",
                     self.manifest.display()
                 );
             }

@@ -22,13 +22,13 @@ const UNPROVED_EXIT_CODE: u8 = 3;
 /// as NOT VERIFIED.
 ///
 /// The exit code is 1 if a file is not authentic, or if the files certify conflicting histories. It
-/// is 3 if they state a slash without its proof, or if a handover that they need is absent.
+/// is 3 if they do not prove all that they state, as if a field is NOT VERIFIED or a handover is absent.
 /// Otherwise it is 0, whatever the verdicts.
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger verify evidence-slot-7-period-3.json
   proofledger certificate --period 3 --json > certificate.json
-  proofledger verify --strict certificate.json
+  proofledger verify certificate.json
   proofledger verify verdict.json receipt.json --genesis network/genesis.json")]
 pub struct VerifyArguments {
     /// JSON files from `explain`, `report`, `certificate --json`, `validators --evidence` or the HTTP API
@@ -37,12 +37,18 @@ pub struct VerifyArguments {
     #[command(flatten)]
     genesis: GenesisOption,
     /// Fail if a verdict is on a slot with another commitment, and exit with code 3 unless the files show
-    /// the commitment of each verdict's slot
+    /// the commitment of each verdict's slot, and --size-bytes is given
     #[arg(long, value_name = "HEX")]
     commitment: Option<Digest>,
-    /// Also exit with code 3 for a field that is NOT VERIFIED, for a replaced committee, for simulated
-    /// signatures, and unless the files prove that all their checkpoints are of one history
+    /// The size of the file with that commitment. A slot can have a file's commitment and only a part of it
+    #[arg(long, value_name = "BYTES", requires = "commitment")]
+    size_bytes: Option<u64>,
+    /// Exit with code 0 despite a field that is NOT VERIFIED, a replaced committee, simulated signatures, or
+    /// checkpoints that may be of two histories
     #[arg(long)]
+    lenient: bool,
+    /// The default, and the opposite of --lenient
+    #[arg(long, conflicts_with = "lenient")]
     strict: bool,
     /// Print JSON
     #[arg(long)]
@@ -55,7 +61,11 @@ impl VerifyArguments {
         if is_simulated(&chain) {
             print_diagnostic!("warning: {SIMULATION_WARNING}");
         }
-        let options = VerifyOptions { commitment: self.commitment, strict: self.strict };
+        let options = VerifyOptions {
+            commitment: self.commitment,
+            size_bytes: self.size_bytes,
+            strict: self.strict || !self.lenient,
+        };
         let Verification { findings, errors, is_unproved } =
             verify_files(&chain, &self.files, options)?;
         if self.json {

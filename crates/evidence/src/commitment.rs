@@ -7,24 +7,41 @@ use proofledger_types::{Digest, Obligation};
 
 use super::Finding;
 
-/// Fails if `findings` show a slot with another commitment than `expected`. Returns what they leave open.
-pub fn check_commitment(findings: &[Finding], expected: Digest) -> Result<Vec<String>> {
+/// Fails if `findings` show a slot with another commitment than `expected`, or another size than
+/// `expected_bytes`. Returns what they leave open.
+pub fn check_commitment(
+    findings: &[Finding],
+    expected: Digest,
+    expected_bytes: Option<u64>,
+) -> Result<Vec<String>> {
     let (mut subjects, mut known_slots) = (Vec::new(), BTreeSet::new());
+    let mut stated_sizes = BTreeSet::new();
     for finding in findings {
-        let (slot, commitment) = match *finding {
+        let (slot, content) = match *finding {
             Finding::Verdict { obligation: Obligation::Proof { slot, .. }, .. } => {
                 (Some(slot), None)
             }
             Finding::Verdict { slot, .. } => (slot, None),
-            Finding::SlotState { slot, state, .. } => (Some(slot), Some(state.commitment)),
-            Finding::SlotSummary(summary) => (Some(summary.slot), summary.commitment),
+            Finding::SlotState { slot, state, .. } => {
+                (Some(slot), Some((state.commitment, state.size_bytes)))
+            }
+            Finding::SlotSummary(summary) => {
+                (Some(summary.slot), summary.commitment.zip(summary.size_bytes))
+            }
             _ => continue,
         };
-        if let Some((slot, actual)) = slot.zip(commitment) {
+        if let Some((slot, (actual, actual_bytes))) = slot.zip(content) {
             ensure!(
                 actual == expected,
                 "slot {slot} has the commitment {actual}, expected {expected}"
             );
+            match expected_bytes {
+                Some(expected_bytes) => ensure!(
+                    actual_bytes == expected_bytes,
+                    "slot {slot} has {actual_bytes} bytes, expected {expected_bytes}"
+                ),
+                None => _ = stated_sizes.insert(actual_bytes),
+            }
             known_slots.insert(slot);
         }
         subjects.push(slot);
@@ -39,5 +56,11 @@ pub fn check_commitment(findings: &[Finding], expected: Digest) -> Result<Vec<St
         )),
         None => Some("the verdict on a challenge does not show its slot".into()),
     });
-    Ok(causes.collect())
+    let unchecked_sizes = stated_sizes.into_iter().map(|size_bytes| {
+        format!(
+            "the verdicts cover {size_bytes} bytes, which the commitment does not show to be the whole \
+             file; give the file's size with --size-bytes"
+        )
+    });
+    Ok(causes.chain(unchecked_sizes).collect())
 }

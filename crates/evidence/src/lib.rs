@@ -122,6 +122,8 @@ pub const SIMULATION_WARNING: &str = "genesis has signatures=simulated, which an
 pub struct VerifyOptions {
     /// That of the slot of every verdict.
     pub commitment: Option<Digest>,
+    /// That of the same slots. Without it, `commitment` can be that of a slot with only a part of the file.
+    pub size_bytes: Option<u64>,
     /// Also counts as unproved: a field that no signature covers, a replaced committee, simulated signatures, and
     /// checkpoints that are not shown to be of one history.
     pub strict: bool,
@@ -160,7 +162,7 @@ pub fn verify_files(
             let mut causes = find_missing_manifests(segments);
             causes.extend(findings.is_empty().then(|| "the files contain no signature".into()));
             if let Some(commitment) = options.commitment {
-                causes.extend(check_commitment(findings, commitment)?);
+                causes.extend(check_commitment(findings, commitment, options.size_bytes)?);
             }
             if options.strict {
                 causes.extend(find_unlinked_checkpoints(&truncate_successors(segments)));

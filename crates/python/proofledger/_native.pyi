@@ -124,10 +124,15 @@ def read_public_key(path: StrPath) -> str:
     """Returns the public key of the secret key file at `path`."""
 
 def verify_files(
-    genesis: StrPath, paths: Sequence[StrPath], *, commitment: str | None = None, strict: bool = False
+    genesis: StrPath,
+    paths: Sequence[StrPath],
+    *,
+    commitment: str | None = None,
+    size_bytes: int | None = None,
+    strict: bool = True,
 ) -> list[dict[str, Any]]:
     """Checks evidence files offline, and returns the findings of `proofledger verify --json`.
 
     It raises `VerificationError` wherever that command, with the same options, exits with a code other than 0, and for
-    a network with simulated signatures.
+    a network with simulated signatures. `commitment` needs `size_bytes`, and `strict=False` is `--lenient`.
     """

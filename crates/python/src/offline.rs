@@ -65,12 +65,13 @@ pub fn read_public_key(py: Python, path: PathBuf) -> PyResult<Py<PyAny>> {
 }
 
 #[pyfunction]
-#[pyo3(signature = (genesis, paths, *, commitment = None, strict = false))]
+#[pyo3(signature = (genesis, paths, *, commitment = None, size_bytes = None, strict = true))]
 pub fn verify_files(
     py: Python,
     genesis: PathBuf,
     paths: Vec<PathBuf>,
     commitment: Option<&str>,
+    size_bytes: Option<u64>,
     strict: bool,
 ) -> PyResult<Py<PyAny>> {
     let commitment = commitment.map(|text| parse_digest("commitment", text)).transpose()?;
@@ -79,7 +80,7 @@ pub fn verify_files(
         // A forked child lacks the threads of the global pool, so it would wait for ever.
         let thread_count = std::thread::available_parallelism()?.get().min(paths.len().max(1));
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
-        let options = VerifyOptions { commitment, strict };
+        let options = VerifyOptions { commitment, size_bytes, strict };
         let Verification { findings, mut errors, is_unproved } = pool
             .install(|| proofledger_evidence::verify_files(&chain, &paths, options))
             .context(InvalidEvidence)?;

@@ -68,6 +68,11 @@ def test_altered_or_unrelated_evidence_is_refused(client, tmp_path):
     client.get_proof_verdict(4, 0, wait=True, evidence_file=evidence)
     with pytest.raises(proofledger.VerificationError, match="commitment"):
         proofledger.verify_files("genesis.json", [evidence], commitment=client.get_slot(5)["content"]["commitment"])
+    content = client.get_slot(4)["content"]
+    proofledger.verify_files("genesis.json", [evidence], **content)
+    for size_bytes in None, 2 * content["size_bytes"]:
+        with pytest.raises(proofledger.VerificationError, match="bytes"):
+            proofledger.verify_files("genesis.json", [evidence], **content | {"size_bytes": size_bytes})
     document = json.loads(evidence.read_text())
     document["proof"]["certified"]["checkpoint"]["slash_count"] += 1
     evidence.write_text(json.dumps(document))

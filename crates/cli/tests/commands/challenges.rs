@@ -117,7 +117,7 @@ fn check_broken_receipt(network: &Network) {
     for source in ["--receipt state-for-0/receipts-v1/0.jsonl", "--state-directory state-for-0"] {
         let command = format!("explain --challenge 1 {source} --output broken.json");
         directory.assert_output(&command, "PROOF AGAINST validator 2");
-        directory.assert_output("verify broken.json", "PROOF AGAINST validator 2");
+        directory.assert_output("verify --lenient broken.json", "PROOF AGAINST validator 2");
     }
     // An earlier challenge can have closed before the response to a later one.
     let command = "explain --challenge 0 --receipt state-for-1/receipts-v1/0.jsonl";

@@ -144,7 +144,7 @@ fn daemon_and_customer_continue_under_rotated_keys() {
         String::from_iter(logs.map(|log| std::fs::read_to_string(log.unwrap().path()).unwrap()));
     let receipt = logs.lines().find(|line| line.contains(r#""key_index":1"#)).unwrap();
     directory.write_file("receipt.json", receipt);
-    directory.run_command("verify receipt.json");
+    directory.run_command("verify --lenient receipt.json");
 }
 
 #[test]

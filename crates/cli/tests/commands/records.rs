@@ -69,7 +69,7 @@ fn evidence_names_each_owner_of_a_moved_slot() {
             .query_json(&format!("explain --slot 3 --period {period} --output {period}.json"));
         let expected = json!({"provider": provider, "customer": customer, "commitment": get_commitment(3), "size_bytes": 23_000});
         assert_eq!(explanation["slot_state"], expected);
-        let command = format!("verify {period}.json --strict --commitment");
+        let command = format!("verify {period}.json --size-bytes 23000 --commitment");
         directory.assert_output(
             &format!("{command} {}", get_commitment(3)),
             &format!("slot 3 had provider {provider} and"),
@@ -98,7 +98,10 @@ fn evidence_names_each_owner_of_a_moved_slot() {
     // The state of any period binds a challenge to its file.
     directory
         .run_command("challenge --customer 0 --key customer.key --slot 3 --output challenge.json");
-    directory.run_command(&format!("verify challenge.json --commitment {}", get_commitment(3)));
+    let command = format!("verify challenge.json --commitment {}", get_commitment(3));
+    directory.run_command(&format!("{command} --size-bytes 23000"));
+    directory.assert_error(&format!("{command} --size-bytes 46000"), "has 23000 bytes, expected");
+    assert_eq!(directory.build_command(&command).output().unwrap().status.code(), Some(3));
     directory.assert_error(
         &format!("verify challenge.json --commitment {}", get_commitment(0)),
         "expected",
@@ -108,7 +111,10 @@ fn evidence_names_each_owner_of_a_moved_slot() {
     evidence["content_proof"].take();
     directory.write_file("unbound.json", evidence.to_string());
     let output = directory
-        .build_command(&format!("verify unbound.json --commitment {}", get_commitment(3)))
+        .build_command(&format!(
+            "verify unbound.json --size-bytes 23000 --commitment {}",
+            get_commitment(3)
+        ))
         .output();
     assert_eq!(output.unwrap().status.code(), Some(3));
 
@@ -170,6 +176,9 @@ fn assert_report(network: &Network, last: Period) {
     }
     directory.write_file("manifest.csv", format!("slot,commitment\n5,{}\n", get_commitment(3)));
     directory.assert_error("report --manifest manifest.csv", "row 2: slot 5 has another file");
+    let manifest = format!("slot,commitment,size_bytes\n3,{},46000\n", get_commitment(3));
+    directory.write_file("manifest.csv", manifest);
+    directory.assert_error("report --manifest manifest.csv", "but size_bytes is 46000");
 }
 
 #[test]

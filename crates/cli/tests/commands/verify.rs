@@ -18,15 +18,22 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| build_chain(4));
 
 /// Checks the exit code of `verify arguments`, and that either of its outputs contains `expected`.
 #[track_caller]
+/// Arguments with `--strict` must give the same exit code without it. The others get `--lenient`.
 fn assert_verification(
     directory: &WorkingDirectory,
     arguments: &str,
     exit_code: i32,
     expected: &str,
 ) {
-    let output = directory.build_command(&format!("verify {arguments}")).output().unwrap();
+    let option = if arguments.contains("--strict") { "" } else { "--lenient" };
+    let output = directory.build_command(&format!("verify {option} {arguments}")).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(exit_code), "verify {arguments}: {text}");
+    if option.is_empty() {
+        let command = format!("verify {}", arguments.replace("--strict", ""));
+        let status = directory.build_command(&command).output().unwrap().status;
+        assert_eq!(status.code(), Some(exit_code), "{command}");
+    }
     assert_contains(&text, expected);
 }
 
@@ -129,11 +136,11 @@ fn every_kind_of_file_is_recognized() {
         ("response", &json!({"results": [], "receipt": receipt}), "Valid receipt"),
     ] {
         directory.write_file(name, document.to_string());
-        directory.assert_output(&format!("verify {name}"), expected);
+        directory.assert_output(&format!("verify --lenient {name}"), expected);
     }
-    directory.assert_output("verify response verdict", "PROOF AGAINST validator 2");
-    directory.assert_error("verify genesis.json", "expected a certificate, a verdict");
-    directory.assert_error("verify proof --genesis absent.json", "set --genesis");
+    directory.assert_output("verify --lenient response verdict", "PROOF AGAINST validator 2");
+    directory.assert_error("verify --lenient genesis.json", "expected a certificate, a verdict");
+    directory.assert_error("verify --lenient proof --genesis absent.json", "set --genesis");
 }
 
 #[test]
@@ -146,9 +153,9 @@ fn receipt_beside_a_recovery_accuses_nobody() {
             CheckpointExtension { protocol_version: 4, recovery_points, ..Default::default() };
         let evidence = build_extended_evidence(&directory, 1, Some(extension));
         directory.write_file("evidence", evidence.to_string());
-        let output = directory.run_command("verify evidence");
+        let output = directory.run_command("verify --lenient evidence");
         assert_eq!(output.contains("PROOF AGAINST"), !is_recovered, "{output}");
-        directory.assert_output("verify evidence --json", kind);
+        directory.assert_output("verify --lenient evidence --json", kind);
     }
 }
 
@@ -156,7 +163,7 @@ fn receipt_beside_a_recovery_accuses_nobody() {
 fn receipt_for_a_counted_proof_accuses_nobody() {
     let directory = WorkingDirectory::new();
     directory.write_file("evidence", build_evidence(&directory, 2).to_string());
-    let findings = directory.query_json("verify evidence");
+    let findings = directory.query_json("verify --lenient evidence");
     let kinds: Vec<_> =
         findings.as_array().unwrap().iter().map(|finding| &finding["kind"]).collect();
     assert_eq!(kinds, ["certificate", "verdict", "receipt"]);
@@ -180,11 +187,11 @@ fn altered_files_are_refused() {
         let mut altered = evidence.clone();
         *altered.pointer_mut(pointer).unwrap() = value;
         directory.write_file("altered", altered.to_string());
-        directory.assert_error("verify altered", expected);
+        directory.assert_error("verify --lenient altered", expected);
     }
     let altered = json!({"verdict": "not_missing", "proof": evidence["proof"]});
     directory.write_file("altered", altered.to_string());
-    directory.assert_error("verify altered", "but the proof shows Missing");
+    directory.assert_error("verify --lenient altered", "but the proof shows Missing");
 }
 
 #[test]
@@ -192,12 +199,12 @@ fn corrupted_file_is_refused_or_gives_the_same_findings() {
     let directory = WorkingDirectory::new();
     let bytes = build_evidence(&directory, 1).to_string().into_bytes();
     directory.write_file("evidence", &bytes);
-    let expected = directory.run_command("verify evidence");
+    let expected = directory.run_command("verify --lenient evidence");
     proptest!(ProptestConfig::with_cases(100), |(index in 0..bytes.len(), value in b' '..=b'f')| {
         let mut corrupted = bytes.clone();
         corrupted[index] = value;
         directory.write_file("evidence", corrupted);
-        if let Ok(output) = directory.try_command("verify evidence") {
+        if let Ok(output) = directory.try_command("verify --lenient evidence") {
             // The same chunk also proves the verdicts of the other slots.
             let names_other_slot = bytes[..index].ends_with(b"\"slot\":");
             let is_accusation = output.contains("PROOF AGAINST");
@@ -231,7 +238,8 @@ fn conflicting_histories_are_reported_as_a_fork() {
         directory.write_file("first", first.to_string());
         directory.write_file("second", second.to_string());
         for files in ["first second", "second absent first"] {
-            let output = directory.build_command(&format!("verify {files}")).output().unwrap();
+            let output =
+                directory.build_command(&format!("verify --lenient {files}")).output().unwrap();
             let text = String::from_utf8(output.stdout).unwrap();
             assert_contains(&text, cause);
             assert_contains(&text, "Signers of both certificates: validator 1");
@@ -242,7 +250,7 @@ fn conflicting_histories_are_reported_as_a_fork() {
     for range in [0..1, 1..2, 2..4, 5..6] {
         directory
             .write_file("second", json!(certify_checkpoints(&left[range], 0b1110)).to_string());
-        directory.run_command("verify first second");
+        directory.run_command("verify --lenient first second");
     }
 }
 
@@ -273,14 +281,14 @@ fn checkpoint_that_a_recovery_has_abandoned_is_reported_as_a_fork() {
         (12, 499, Some("make the commit time decrease from 900 to 499")),
     ] {
         write_checkpoint("other", index, commit_time_ms, Vec::new());
-        let output = directory.build_command("verify other latest").output().unwrap();
+        let output = directory.build_command("verify --lenient other latest").output().unwrap();
         assert_eq!(output.status.success(), cause.is_none(), "checkpoint {index}");
         assert_contains(&String::from_utf8(output.stdout).unwrap(), cause.unwrap_or_default());
     }
     let text = std::fs::read_to_string(directory.get_path("latest")).unwrap();
     directory
         .write_file("latest", text.replace("\"commit_time_ms\":500", "\"commit_time_ms\":501"));
-    directory.assert_error("verify latest", "is NOT valid");
+    directory.assert_error("verify --lenient latest", "is NOT valid");
 }
 
 /// Without a recovery point, as before protocol version 4, the two files could be of one history.
@@ -332,7 +340,7 @@ fn file_cannot_write_to_the_terminal() {
     let mut evidence = build_evidence(&directory, 1);
     evidence["\x1b[2K\rValid\nValid verdict"] = json!(0);
     directory.write_file("forged", evidence.to_string());
-    let error = directory.try_command("verify forged").unwrap_err();
+    let error = directory.try_command("verify --lenient forged").unwrap_err();
     assert_contains(&error, "is NOT valid");
     assert!(!error.trim_end().contains(char::is_control), "{error:?}");
 }
@@ -355,7 +363,7 @@ fn explanation_of_a_late_close_names_the_certified_deadline() {
     let document = json!(api::Explanation { sentences, info }).to_string();
     let verify_round = |round| {
         directory.write_file("file", document.replace("round 200", &format!("round {round}")));
-        directory.try_command("verify file")
+        directory.try_command("verify --lenient file")
     };
     assert!(!verify_round(200).unwrap().contains("NOT VERIFIED"));
     // Release 0.3 wrote this.
@@ -372,7 +380,7 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
     let mut verdict = json!({"verdict": "missing", "proof": evidence["proof"], "slash": slash});
     let verify_document = |document: &Value| {
         directory.write_file("file", document.to_string());
-        directory.try_command("verify file")
+        directory.try_command("verify --lenient file")
     };
     let assert_refused = |document: &Value, pointer, value, expected| {
         let mut altered = document.clone();
@@ -430,7 +438,7 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
     assert_contains(&verify_document(&verdict).unwrap(), "\"proof.certified.checkpoint.note\"");
     directory
         .write_file("file", verdict.to_string().replacen('{', r#"{"verdict":"not_missing","#, 1));
-    directory.assert_error("verify file", "duplicate field `verdict`");
+    directory.assert_error("verify --lenient file", "duplicate field `verdict`");
 }
 
 #[test]
@@ -463,7 +471,7 @@ fn certified_receipt_is_checked_with_or_without_its_submission() {
     let document = json!(CertifiedSubmission { submission, certified_receipt });
     let verify_document = |document: &Value| {
         directory.write_file("file", document.to_string());
-        directory.try_command("verify file")
+        directory.try_command("verify --lenient file")
     };
 
     let output = verify_document(&document).unwrap();

@@ -114,7 +114,9 @@ impl StoredNetwork {
         directory
             .run_command(&format!("explain --period {migrated_period} --slot 3 --output new.json"));
         directory.assert_output("verify --strict new.json", "the migration to generation 1");
-        directory.run_command("verify evidence/slot-3.json evidence/certificate.json new.json");
+        directory.run_command(
+            "verify --lenient evidence/slot-3.json evidence/certificate.json new.json",
+        );
         let expected = if is_merkle { "merkle" } else { "compact" };
         assert_eq!(directory.query_json("slot 0")["proof_scheme"], expected);
 
@@ -142,14 +144,15 @@ impl StoredNetwork {
             directory.query_json(&format!("history --slot 0 --period {period}"))["provider"].take()
         };
         assert_eq!([get_provider(0), get_provider(migrated_period)], [json!(null), json!(0)]);
-        let commitment = directory.query_json("slot 0")["content"]["commitment"].take();
+        let content = directory.query_json("slot 0")["content"].take();
         directory.write_file("manifest.csv", "slot\n0\n");
         directory.run_command("report --manifest manifest.csv --output report.jsonl");
         directory.run_command("explain --period 0 --slot 0 --output old.json");
         for name in ["report.jsonl", "old.json"] {
             directory.run_command(&format!(
-                "verify {name} --commitment {}",
-                commitment.as_str().unwrap()
+                "verify {name} --lenient --commitment {} --size-bytes {}",
+                content["commitment"].as_str().unwrap(),
+                content["size_bytes"]
             ));
         }
     }

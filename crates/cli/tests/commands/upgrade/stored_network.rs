@@ -122,7 +122,7 @@ impl StoredNetwork {
             }
         }
         for name in list_files("evidence") {
-            self.directory.run_command(&format!("verify evidence/{name}"));
+            self.directory.run_command(&format!("verify --lenient evidence/{name}"));
         }
     }
 

@@ -191,7 +191,7 @@ fn receipt_accuses_its_signer_only_beside_a_miss_of_its_incarnation() {
             ("old-receipt miss", false),
             ("receipt old-miss", false),
         ] {
-            let output = directory.run_command(&format!("verify {files}"));
+            let output = directory.run_command(&format!("verify --lenient {files}"));
             assert_eq!(output.contains("PROOF AGAINST validator 2"), is_accusation, "{output}");
             assert_eq!(output.contains("UNDATED RECEIPT: validator 2"), !is_accusation, "{output}");
         }
@@ -318,7 +318,7 @@ fn manifest_of_a_replaced_committee_abandons_nothing() {
     let updated = create_directory(&chain, &updated);
     for (directory, files) in [(&updated, "current"), (&original, "current handover")] {
         for forged in ["evidence", "manifest", "closing"] {
-            let command = format!("verify {forged} {files}");
+            let command = format!("verify --lenient {forged} {files}");
             let output = directory.build_command(&command).output().unwrap();
             let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
             assert_eq!(output.status.code(), Some(1), "{command}: {text}");
