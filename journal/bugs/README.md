@@ -5,9 +5,11 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 ## api
 
+- [During a backfill, two queries answered with a null provider or customer](api/absent-owner-during-backfill.md)
 - [Many providers together exceeded `max_buffered_bytes`, and idle connections slowed the next one](api/api-memory-totals.md)
 - [One validator grew a daemon to 2 GiB in 4 s](api/buffered-responses.md)
 - [A flood of new connections exceeds its share of CPU time (open)](api/connection-flood-exceeds-its-share.md)
+- [The explorer omitted extents and refunds, and misreported restarts](api/explorer-omissions.md)
 - [`history` showed no slash for a period that was slashed later](api/history-before-challenge-closes.md)
 - [Queries of the history hung on a frozen disk](api/history-query-hangs.md)
 - [A validator that lagged by seconds was `ready`](api/lagging-validator-is-ready.md)
@@ -60,6 +62,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Any validator could write 7 GiB an hour, and forged lines, into every daemon's log](commands/validator-text-in-logs.md)
 - [`verify` accepted an evidence file with an altered `version`](commands/verify-ignores-version.md)
 - [`verify` misses some forks, and some forged slashes of protocol version 1 (partly open)](commands/verify-misses-forks-and-forged-slashes.md)
+- [`verify` and `report` passed what they had not proved](commands/verify-passes-what-it-has-not-proved.md)
 - [Across a recovery, `--follow` skipped slashes, and waits hung or returned another verdict](commands/waits-across-a-recovery.md)
 
 ## consensus
@@ -132,6 +135,8 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [After a recovery, a running daemon refused every download](provider/downloads-expire-after-a-recovery.md)
 - [One download of four hung files got all intact slots slashed](provider/downloads-of-hung-files.md)
 - [Files with an equal fingerprint displaced the path of an intact file](provider/equal-fingerprints-displace-path.md)
+- [`ProviderSlotsEvicted` fired after a restart](provider/eviction-alert-after-restart.md)
+- [Past evictions were judged by the present `eviction_miss_count`](provider/evictions-by-todays-parameter.md)
 - [A restart forgot where the daemon had found its files](provider/found-copy-forgotten-at-restart.md)
 - [A disk that blocked writes got its readable tuple slots slashed](provider/frozen-disk-exhausts-workers.md)
 - [Files that were restored at the paths of a hung mount were never used](provider/hang-belongs-to-a-path.md)
@@ -257,6 +262,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The SDK missed a challenge in a window of 2 s](sdk/late-fallback-in-a-short-window.md)
 - [A crash suspended an author for hours, and a short timeout delayed its retries](sdk/long-suspension-and-retry-lead.md)
 - [A session with only the new key accepts a receipt under index 0](sdk/new-key-under-index-0.md)
+- [A validator's own certificate could issue for every host](sdk/own-certificate-is-a-root.md)
 - [Python hung in a forked worker, aborted in a signal handler, and crashed at exit](sdk/python-forks-signals-and-exit.md)
 - [A refused acceptance or a shed challenge could still count](sdk/refused-item-counts-later.md)
 - [A challenge with a final rejection was filed](sdk/rejected-challenge-filed.md)
