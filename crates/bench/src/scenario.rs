@@ -199,12 +199,11 @@ impl Scenario {
     /// Returns the statement of the proof of `slot` in `period`, whose seed is `seed`.
     pub fn build_proof_statement(&self, slot: SlotId, period: Period, seed: Digest) -> Statement {
         let files = self.get_files();
-        Statement::new(
-            Obligation::Proof { slot, period },
-            seed,
-            files.get_content(slot),
-            files.scheme(),
-        )
+        let obligation = Obligation::Proof { slot, period };
+        Statement {
+            omits_tuple_leaf: self.workload.omits_tuple_leaf(period),
+            ..Statement::new(obligation, seed, files.get_content(slot), files.scheme())
+        }
     }
 
     /// Returns whether the provider of `slot` lacks `lost_fraction` of its file, for the whole run.

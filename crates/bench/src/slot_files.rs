@@ -120,7 +120,17 @@ impl SlotFiles {
             Some((_, Tree::Tuples(trees))) => {
                 let (tree, tuples, link) = &**trees;
                 Evidence::Compact(LeafOpenings(match statement.obligation {
-                    Obligation::Proof { .. } => tuples.build_proof(statement, &self.parameters),
+                    Obligation::Proof { .. } => {
+                        let mut proof = tuples.build_proof(statement, &self.parameters);
+                        if !statement.omits_tuple_leaf {
+                            tree.append_opening(
+                                statement.draw_tuple_leaf(&self.parameters),
+                                &mut proof,
+                            );
+                            proof.extend(link);
+                        }
+                        proof
+                    }
                     Obligation::Response { .. } => {
                         [&tree.open_samples(statement, &self.parameters)[..], link].concat()
                     }
@@ -146,7 +156,9 @@ impl SlotFiles {
         if let (Some((_, Tree::Tuples(trees))), Obligation::Proof { .. }) =
             (self.files.first(), statement.obligation)
         {
-            return trees.1.samples_lost_symbol(statement, &self.parameters, is_lost);
+            let leaf_offset = statement.draw_tuple_leaf(&self.parameters) * LEAF_BYTES as u64;
+            return !statement.omits_tuple_leaf && is_lost(leaf_offset, LEAF_BYTES as u64)
+                || trees.1.samples_lost_symbol(statement, &self.parameters, is_lost);
         }
         match statement.scheme {
             _ if let Some(index) = statement.extent_index => {
@@ -372,7 +384,7 @@ mod tests {
                 let seed = Digest::hash_value("seed", seed);
                 files.samples_lost_part(&Statement { seed, ..proof }, 0.1)
             });
-            // 1 - 0.9^20 is 88%, with a standard deviation of 1.9% over 300 seeds.
+            // 1 - 0.9^21 is 89%, with a standard deviation of 1.9% over 300 seeds.
             assert!((245..282).contains(&failures.count()), "{size_bytes}");
         }
     }

@@ -233,6 +233,12 @@ impl Workload {
         })
     }
 
+    /// Returns whether `period` precedes the version whose proofs of tuples have a leaf.
+    pub(crate) fn omits_tuple_leaf(&self, period: Period) -> bool {
+        self.get_genesis_version() < proofledger_types::compact::TUPLE_LEAF_VERSION
+            && self.protocol.upgrade_period.is_none_or(|first_period| period < first_period)
+    }
+
     /// Returns the upgrade of `upgrade_period`, and one for each later version while the load lasts.
     /// A schedule takes effect two periods after its commit at the earliest.
     pub(crate) fn list_upgrades(&self) -> Vec<ScheduledUpgrade> {

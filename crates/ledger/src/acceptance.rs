@@ -2,7 +2,7 @@
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    Offer, OfferOrigin, OfferSummary, Period, ProviderId, SlotAcceptance, SlotId,
+    Offer, OfferOrigin, OfferSummary, Period, ProviderId, SlotAcceptance, SlotId, Statement,
 };
 
 use crate::checks::{AssumedCheck, require};
@@ -55,6 +55,11 @@ impl Ledger {
         Ok(offer)
     }
 
+    pub(crate) fn build_offer_statement(&self, offer: &Offer, period: Period) -> Statement {
+        let omits_tuple_leaf = self.omits_tuple_leaf(period);
+        Statement { omits_tuple_leaf, ..offer.to_statement(&self.epoch, period) }
+    }
+
     pub(crate) fn check_acceptance(
         &self,
         provider: ProviderId,
@@ -72,7 +77,7 @@ impl Ledger {
         } else {
             ItemCheck::Decided(ItemResult::Rejected { reason: Rejection::InsufficientCollateral })
         };
-        Ok((check, Some(offer.to_statement(&self.epoch, period))))
+        Ok((check, Some(self.build_offer_statement(&offer, period))))
     }
 
     /// Checks an acceptance for the `period` that closed last. An offer ends when it takes effect, so
@@ -89,7 +94,10 @@ impl Ledger {
         require(market.previous_owners().contains_key(&slot), Rejection::Undecided)?;
         let (content, origin) = (market.get_content(slot), OfferOrigin::Market);
         let offer = Offer { slot, content, provider, sequence, origin, is_accepted: true };
-        Ok((ItemCheck::Decided(ItemResult::Applied), Some(offer.to_statement(&self.epoch, period))))
+        Ok((
+            ItemCheck::Decided(ItemResult::Applied),
+            Some(self.build_offer_statement(&offer, period)),
+        ))
     }
 
     /// Counts an acceptance that was valid before its commit, if its offer still exists and the

@@ -146,6 +146,9 @@ impl Ledger {
             self.state.version5.withholding_supporters.clear();
         }
         self.state.version5.restart = None;
+        if !previous.config().requires_tuple_leaf && self.epoch.config().requires_tuple_leaf {
+            self.state.version6.first_leaf_period = self.state.open_period.period + 1;
+        }
         if self.epoch.config().judges_by_period {
             self.retire_parameters(previous.parameters());
         }

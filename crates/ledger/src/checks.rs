@@ -131,9 +131,9 @@ impl Ledger {
     }
 
     fn create_pending_checks<'a>(&self) -> PendingChecks<'a> {
-        // The open period of a closed epoch belongs to its successor, which may open further commitments.
+        // The open period of a closed epoch belongs to its successor, which may accept further forms of evidence.
         let invalid_compact_reason =
-            match self.is_closed() && !self.epoch.config().has_tuple_commitments {
+            match self.is_closed() && !self.epoch.config().requires_tuple_leaf {
                 true => Rejection::NotReady,
                 false => Rejection::InvalidEvidence,
             };
@@ -215,6 +215,11 @@ impl Ledger {
         }
     }
 
+    /// Returns whether a proof of tuples for `period` is valid without a leaf.
+    pub(crate) fn omits_tuple_leaf(&self, period: Period) -> bool {
+        !self.epoch.config().requires_tuple_leaf || period < self.state.version6.first_leaf_period
+    }
+
     fn check_proof(
         &self,
         provider: ProviderId,
@@ -235,12 +240,15 @@ impl Ledger {
         };
         let obligation = ObligationState {
             owner: owner.ok_or(Rejection::UnknownSlot)?,
-            statement: Statement::new(
-                Obligation::Proof { slot, period },
-                period_state.seed,
-                self.state.market.get_content(slot),
-                self.epoch.get_slot_scheme(slot),
-            ),
+            statement: Statement {
+                omits_tuple_leaf: self.omits_tuple_leaf(period),
+                ..Statement::new(
+                    Obligation::Proof { slot, period },
+                    period_state.seed,
+                    self.state.market.get_content(slot),
+                    self.epoch.get_slot_scheme(slot),
+                )
+            },
             is_counted: period_state.proved.contains(slot.to_usize()),
             deadline_round: self.get_proof_deadline(),
         };

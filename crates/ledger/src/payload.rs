@@ -333,7 +333,7 @@ pub fn build_item(
                 provider,
                 key_index,
             };
-            (item, Some(offer.to_statement(&ledger.epoch, period)))
+            (item, Some(ledger.build_offer_statement(&offer, period)))
         }
     })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode,
+    ChallengeId, CompactAdoption, Period, RecoveryPoint, Restart, Round, SlotId, encode,
 };
 
 use crate::authority::AuthorityState;
@@ -170,4 +170,7 @@ pub struct Version6State {
     pub waived_challenges: BTreeSet<ChallengeId>,
     /// The end of the hold after the last commit in which more than 1/3 of stake witnessed an outage.
     pub witnessed_end_round: Round,
+    /// The first period whose proofs of tuples need a leaf. A provider may have built those of the period
+    /// that opened with the upgrade before it learned of that.
+    pub first_leaf_period: Period,
 }

@@ -109,7 +109,7 @@ impl OpenChallenge {
         let obligation = Obligation::Response { challenge: self.challenge };
         let shared_slot = self.opening.map(|_| self.slot);
         let &Self { seed, extent_index, .. } = self;
-        Statement { obligation, seed, content, scheme, shared_slot, extent_index }
+        Statement { shared_slot, extent_index, ..Statement::new(obligation, seed, content, scheme) }
     }
 }
 

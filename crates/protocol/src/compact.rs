@@ -42,6 +42,8 @@ pub const NODE_BYTES: usize = 16;
 pub const KEYED_COMMITMENT_VERSION: ProtocolVersion = 4;
 /// The same for a tuple commitment.
 pub const TUPLE_COMMITMENT_VERSION: ProtocolVersion = 5;
+/// The first protocol version in which a proof of tuples also opens a leaf of the file's own tree.
+pub const TUPLE_LEAF_VERSION: ProtocolVersion = 6;
 
 const NODE_KEY: &[u8; 32] = b"proofledger/v3/compact-tree/node";
 const SALT_CONTEXT: &str = "proofledger/v3/compact-tree/salt";
@@ -69,7 +71,7 @@ type Salt = [u8; 16];
 pub enum CommitmentKind {
     #[default]
     Keyed,
-    /// It makes a proof six times smaller, and removes its signature. It is not the default, because
+    /// It makes a proof three times smaller, and removes its signature. It is not the default, because
     /// building it takes over ten times as long, also for a provider that has lost its trees. Choose it once
     /// proofs fill the validators' links, from about three times 6,700 a second (journal/short-proofs.md).
     ///

@@ -113,6 +113,8 @@ pub struct ProtocolConfig {
     pub has_compact_scheme: bool,
     /// `compact` evidence can open tuple commitments, and so every kind.
     pub has_tuple_commitments: bool,
+    /// A proof of tuples also opens a leaf, because nothing else ties the tuple root to the file.
+    pub requires_tuple_leaf: bool,
     /// Evidence that is valid but for the signature of its key proof voids its fragment.
     pub forbids_forged_evidence: bool,
     /// An attestation also covers the approvals inside key rotations and authority operations.
@@ -251,6 +253,7 @@ impl ProtocolConfig {
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
             has_tuple_commitments: version >= crate::compact::TUPLE_COMMITMENT_VERSION,
+            requires_tuple_leaf: version >= crate::compact::TUPLE_LEAF_VERSION,
             forbids_forged_evidence: version >= 5,
             attests_approvals: version >= 6,
             has_challenge_batches: version >= 3,

@@ -143,6 +143,8 @@ pub struct Statement {
     pub shared_slot: Option<SlotId>,
     /// The extent that answers an extent challenge, whatever the seed.
     pub extent_index: Option<u64>,
+    /// A proof of tuples needs no leaf, and is built without one, as protocol version 5 requires.
+    pub omits_tuple_leaf: bool,
 }
 
 impl Statement {
@@ -153,7 +155,15 @@ impl Statement {
         content: SlotContent,
         scheme: ProofScheme,
     ) -> Self {
-        Self { obligation, seed, content, scheme, shared_slot: None, extent_index: None }
+        Self {
+            obligation,
+            seed,
+            content,
+            scheme,
+            shared_slot: None,
+            extent_index: None,
+            omits_tuple_leaf: false,
+        }
     }
 
     /// Returns BLAKE3, keyed by the seed, of the obligation or shared slot and the commitment.
@@ -237,6 +247,14 @@ impl Statement {
     ) -> impl ExactSizeIterator<Item = u64> + use<> {
         let tuple_count = self.count_samples(parameters).div_ceil(SAMPLES_PER_TUPLE);
         Self::iter_samples(self.compute_token(), tuple_count, layout.count_nodes(0))
+    }
+
+    /// Returns the index of the leaf that follows those tuples. It is the sample after theirs.
+    pub fn draw_tuple_leaf(&self, parameters: &Parameters) -> u64 {
+        let tuple_count = self.count_samples(parameters).div_ceil(SAMPLES_PER_TUPLE);
+        let leaf_count = compact::count_nodes(self.content.size_bytes, 0);
+        let samples = Self::iter_samples(self.compute_token(), tuple_count + 1, leaf_count);
+        samples.last().expect("there is at least one sample")
     }
 
     /// Returns the number of leaves that `compact` evidence opens, unless it opens tuples.

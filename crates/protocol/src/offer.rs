@@ -37,12 +37,10 @@ impl Offer {
     pub fn to_statement(&self, epoch: &Epoch, period: Period) -> Statement {
         let terms = (epoch.chain_id(), self.provider, self.sequence);
         let seed = Digest::hash_value("proofledger/v2/offer-seed", &terms);
-        Statement::new(
-            Obligation::Proof { slot: self.slot, period },
-            seed,
-            self.content,
-            epoch.get_slot_scheme(self.slot),
-        )
+        let (obligation, scheme) =
+            (Obligation::Proof { slot: self.slot, period }, epoch.get_slot_scheme(self.slot));
+        let omits_tuple_leaf = !epoch.config().requires_tuple_leaf;
+        Statement { omits_tuple_leaf, ..Statement::new(obligation, seed, self.content, scheme) }
     }
 }
 

@@ -216,6 +216,13 @@ def test_tuple_commitment_and_response():
     expected = openings + public_key + tuple_root
     assert case["evidence"]["json"]["compact"] == expected.hex()
 
+    proof, count = vector["proof"], len(vector["tuple_indexes"])
+    openings = tree.open_samples(bytes.fromhex(proof["token"]), count + 1)
+    leaf_opening = openings[len(openings) // (count + 1) * count :]
+    suffix = (leaf_opening + public_key + tuple_root).hex()
+    expected_proof = proof["evidence"]["json"]["compact"] + suffix
+    assert vector["proof_with_leaf"]["evidence"]["json"]["compact"] == expected_proof
+
 
 @pytest.mark.parametrize("vector", VECTORS["extents"])
 def test_extent_proof(vector):

@@ -467,8 +467,13 @@ impl Session {
         let Pending { slot, seed, version, extent_index, .. } = *pending;
         let Some(content) = pending.content.filter(|_| is_admitted) else { return };
         let shared_slot = pending.is_shared.then_some(slot);
-        let scheme = context.view.chain.latest_epoch().get_slot_scheme(slot);
-        let statement = Statement { obligation, seed, content, scheme, shared_slot, extent_index };
+        let epoch = context.view.chain.latest_epoch();
+        let statement = Statement {
+            shared_slot,
+            extent_index,
+            omits_tuple_leaf: !epoch.config().requires_tuple_leaf,
+            ..Statement::new(obligation, seed, content, epoch.get_slot_scheme(slot))
+        };
         self.building_count += usize::from(matches!(obligation, Obligation::Proof { .. }));
         self.jobs.push(Job { slot, statement, version });
     }

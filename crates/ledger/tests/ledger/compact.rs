@@ -352,3 +352,56 @@ fn adoption_starts_an_epoch_in_which_only_new_slots_are_compact() {
     harness.assert_rejected(&build_adoption(&harness, 8)[0], Rejection::InvalidAdoption);
     assert_eq!(harness.read_ledger().get_earliest_epoch_end(), 400);
 }
+
+/// A provider can build its proof for the first period of version 6 before it learns of the upgrade.
+#[test]
+fn proof_of_tuples_needs_a_leaf_from_the_second_period_of_version_6() {
+    let (file, mut index) = (vec![7; 1 << 20], Cursor::new(Vec::new()));
+    compact::index_file(Cursor::new(&file), &mut index).unwrap();
+    let index = compact::add_tuple_tree(Cursor::new(&file), index.get_ref()).unwrap().unwrap();
+    let header = IndexHeader::read(&index[..]).unwrap();
+    let (mut registry, content) = (build_registry(), header.compute_tuple_content().unwrap());
+    registry.slots[0].content = content;
+    let parameters = build_parameters().with_scheme(ProofScheme::Compact);
+    // Returns whether a proof without a leaf is admissible, and whether one with a leaf is.
+    let check_both_forms = |harness: &Harness| {
+        let (status, slot) = (harness.get_status(), SlotId(0));
+        let obligation = Obligation::Proof { slot, period: status.period };
+        let statement =
+            Statement::new(obligation, status.period_seed, content, ProofScheme::Compact);
+        [true, false].map(|omits_tuple_leaf| {
+            let evidence = Statement { omits_tuple_leaf, ..statement }.open_leaves(
+                &parameters,
+                &header,
+                |offset, buffer| (&file[offset as usize..]).read_exact(buffer),
+                |offset, buffer| (&index[offset as usize..]).read_exact(buffer),
+            );
+            let proofs = vec![SlotProof { slot, evidence: evidence.unwrap() }];
+            let (provider, period) = (ProviderId(0), status.period);
+            match harness.check_item(&SubmissionBody::Proofs { provider, period, proofs }) {
+                ItemCheck::Decided(ItemResult::Rejected { reason }) => Err(reason),
+                _ => Ok(()),
+            }
+        })
+    };
+    let invalid = Err(Rejection::InvalidEvidence);
+    let harness = Harness::start_version(6, parameters.clone(), registry.clone());
+    assert_eq!(check_both_forms(&harness), [invalid, Ok(())]);
+
+    let mut harness = Harness::start_version(5, parameters.clone(), registry);
+    harness.announce_first_period();
+    harness.apply_operations(&[MarketOperation::ScheduleUpgrade {
+        protocol_version: 6,
+        first_period: 0,
+    }]);
+    harness.certify_each_round(Round(199));
+    assert_eq!(check_both_forms(&harness), [Ok(()), invalid]);
+    harness.certify_each_round(harness.get_status().deadline_round - 1);
+    let support = harness.build_support_payload(6, &[]);
+    harness.commit_payloads(harness.get_status().deadline_round, &[support]);
+    assert_eq!(check_both_forms(&harness), [Ok(()), Err(Rejection::NotReady)]);
+    harness.start_next_epoch();
+    assert_eq!(check_both_forms(&harness), [Ok(()), Ok(())]);
+    harness.certify_each_round(harness.get_status().deadline_round + 50);
+    assert_eq!(check_both_forms(&harness), [invalid, Ok(())]);
+}

@@ -59,6 +59,11 @@ impl IndexHeader {
                 source.append_tuple_path(&tree, tuple_index, read_file, &mut openings)?;
                 openings.extend(&keyed.0[NODE_BYTES..]);
             }
+            if !statement.omits_tuple_leaf {
+                let leaf_index = statement.draw_tuple_leaf(parameters);
+                source.append_leaf_path(leaf_index, read_file, &mut openings)?;
+                openings.extend(link.to_bytes());
+            }
             return Ok(Evidence::Compact(LeafOpenings(openings)));
         }
         for leaf_index in statement.iter_sample_leaves(parameters) {

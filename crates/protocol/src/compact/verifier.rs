@@ -6,8 +6,9 @@ use std::slice::ChunksExact;
 use super::root_link::replace_root;
 use super::{
     KEYED_COMMITMENT_VERSION, KeyProof, KeySignature, LANE_COUNT, LEAF_BYTES, NODE_KEY, Node,
-    RootLink, SAMPLES_PER_TUPLE, Salt, TUPLE_COMMITMENT_VERSION, TUPLE_INPUT_BYTES, TUPLE_LEVEL,
-    TupleLayout, build_block, compute_opening_bytes, truncate_digest, write_position,
+    RootLink, SAMPLES_PER_TUPLE, Salt, TUPLE_COMMITMENT_VERSION, TUPLE_INPUT_BYTES,
+    TUPLE_LEAF_VERSION, TUPLE_LEVEL, TupleLayout, build_block, compute_opening_bytes,
+    truncate_digest, write_position,
 };
 use crate::merkle::hash_blocks;
 use crate::{
@@ -17,8 +18,8 @@ use crate::{
 
 /// What `compact` evidence consists of. Its length decides that.
 enum Shape<'a> {
-    /// A proof of a tuple commitment.
-    Tuples(TupleLayout),
+    /// A proof of a tuple commitment: the openings of its tuples, and that of a leaf with its link.
+    Tuples(TupleLayout, &'a [u8], Option<(&'a [u8], RootLink)>),
     /// Openings of leaves, and what follows them.
     Leaves(&'a [u8], Suffix),
 }
@@ -47,9 +48,22 @@ impl<'a> Shape<'a> {
         let tuple_count = sample_count.div_ceil(SAMPLES_PER_TUPLE) as usize;
         if let Some(layout) = layout
             && is_proof
-            && evidence.len() == tuple_count * layout.compute_opening_bytes()
+            && let Some((tuples, rest)) =
+                evidence.split_at_checked(tuple_count * layout.compute_opening_bytes())
         {
-            return Some(Self::Tuples(layout));
+            let (has_leaves, leaf_bytes) =
+                (version >= TUPLE_LEAF_VERSION, compute_opening_bytes(size_bytes));
+            if rest.is_empty() && (statement.omits_tuple_leaf || !has_leaves) {
+                return Some(Self::Tuples(layout, tuples, None));
+            }
+            if has_leaves && rest.len() == leaf_bytes + RootLink::MAX_BYTES {
+                let (leaf, link) = rest.split_at(leaf_bytes);
+                return Some(Self::Tuples(
+                    layout,
+                    tuples,
+                    Some((leaf, RootLink::from_bytes(link)?)),
+                ));
+            }
         }
         let (openings, suffix) =
             evidence.split_at_checked(sample_count as usize * compute_opening_bytes(size_bytes))?;
@@ -87,7 +101,7 @@ impl Statement {
             Shape::Leaves(_, Suffix::KeyProof(KeyProof { root, .. })) => {
                 OpenedCommitment::Keyed { unkeyed: replace_root(self.content.commitment, &root) }
             }
-            Shape::Leaves(_, Suffix::TupleLink(_)) | Shape::Tuples(_) => OpenedCommitment::Tuple,
+            Shape::Leaves(_, Suffix::TupleLink(_)) | Shape::Tuples(..) => OpenedCommitment::Tuple,
         })
     }
 }
@@ -170,15 +184,24 @@ impl<'a> OpeningVerifier<'a> {
         let mut target = Target::Node(content.commitment.0.as_chunks().0[1]);
         match Shape::parse(statement, parameters, version, evidence) {
             None => self.push_result(false),
-            Some(Shape::Tuples(layout)) => {
+            Some(Shape::Tuples(layout, tuples, leaf)) => {
                 let indexes = statement.iter_sample_tuples(parameters, &layout);
-                let openings = evidence.chunks_exact(layout.compute_opening_bytes());
-                self.tuple_lanes.push_claim(
+                let openings = tuples.chunks_exact(layout.compute_opening_bytes());
+                self.push_result(true);
+                self.tuple_lanes.push_openings(
                     (content, target),
                     indexes,
                     openings,
                     &mut self.results,
                 );
+                if let Some((opening, link)) = leaf {
+                    self.leaf_lanes.push_openings(
+                        (content, Target::Linked(link, content)),
+                        std::iter::once(statement.draw_tuple_leaf(parameters)),
+                        opening.chunks_exact(opening.len()),
+                        &mut self.results,
+                    );
+                }
             }
             Some(Shape::Leaves(openings, suffix)) => {
                 let token = statement.compute_token();
@@ -193,7 +216,13 @@ impl<'a> OpeningVerifier<'a> {
                 }
                 let indexes = statement.draw_leaves(parameters, token);
                 let openings = openings.chunks_exact(compute_opening_bytes(content.size_bytes));
-                self.leaf_lanes.push_claim((content, target), indexes, openings, &mut self.results);
+                self.push_result(true);
+                self.leaf_lanes.push_openings(
+                    (content, target),
+                    indexes,
+                    openings,
+                    &mut self.results,
+                );
             }
         }
     }
@@ -225,17 +254,16 @@ impl Statement {
 }
 
 impl<'a, const FIRST_LEVEL: u32, const INPUT_BYTES: usize> Lanes<'a, FIRST_LEVEL, INPUT_BYTES> {
-    /// Appends the result of a claim whose `openings` are those of `leaf_indexes`.
+    /// Makes the last of `results` depend on `openings`, which are those of `leaf_indexes`.
     /// The result is final after [`Self::verify_lanes`].
-    fn push_claim(
+    fn push_openings(
         &mut self,
         (content, target): (SlotContent, Target),
         leaf_indexes: impl Iterator<Item = u64>,
         openings: ChunksExact<'a, u8>,
-        results: &mut Vec<bool>,
+        results: &mut [bool],
     ) {
-        let (claim_index, salt) = (results.len(), content.commitment.0.as_chunks().0[0]);
-        results.push(true);
+        let (claim_index, salt) = (results.len() - 1, content.commitment.0.as_chunks().0[0]);
         for (leaf_index, opening) in leaf_indexes.zip(openings) {
             let (leaf, siblings) = opening.split_at(INPUT_BYTES - 32);
             let siblings = siblings.as_chunks().0;

@@ -8,14 +8,14 @@ use proofledger_types::*;
 use crate::fixtures::*;
 
 /// Every level of a file's tree, computed one hash at a time.
-struct ReferenceTree {
+pub struct ReferenceTree {
     salt: Vec<u8>,
     leaves: Vec<Vec<u8>>,
     levels: Vec<Vec<Vec<u8>>>,
 }
 
 impl ReferenceTree {
-    fn new(file: &[u8]) -> Self {
+    pub fn new(file: &[u8]) -> Self {
         let digest = blake3::hash(file);
         let salt_input = [&digest.as_bytes()[..], &(file.len() as u64).to_le_bytes()];
         let salt = &blake3::derive_key("proofledger/v3/compact-tree/salt", &salt_input.concat());
@@ -45,7 +45,7 @@ impl ReferenceTree {
         [&self.salt[..], &self.levels.last().unwrap()[0]].concat()
     }
 
-    fn build_evidence(&self, statement: &Statement, sample_count: usize) -> Evidence {
+    pub fn build_evidence(&self, statement: &Statement, sample_count: usize) -> Evidence {
         let mut words = vec![0; 8 * sample_count];
         blake3::Hasher::new_keyed(&statement.compute_token().0).finalize_xof().fill(&mut words);
         let mut openings = Vec::new();

@@ -6,7 +6,7 @@ use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use proofledger_types::compact::*;
 use proofledger_types::*;
 
-use crate::compact::{IndexedFile, build_compact_parameters, read_at};
+use crate::compact::{IndexedFile, ReferenceTree, build_compact_parameters, read_at};
 
 const MIN_BYTES: usize = 1 << 20;
 
@@ -151,7 +151,10 @@ fn proofs_from_the_index_and_from_summaries_match_the_reference() {
         let reference = ReferenceTuples::new(&indexed);
         for statement in (0..30).map(|seed| with_seed(indexed.statement, seed)) {
             let bytes = indexed.open_bytes(&statement, &parameters);
-            reference.check_proof(&statement, &bytes);
+            let short = Statement { omits_tuple_leaf: true, ..statement };
+            let tuple_bytes = indexed.open_bytes(&short, &parameters);
+            reference.check_proof(&statement, &tuple_bytes);
+            assert!(bytes.starts_with(&tuple_bytes));
             assert!(statement.verify_evidence(&parameters, &wrap_bytes(&bytes)));
         }
         let Some(summary) = IndexSummary::from_index(&indexed.index) else { continue };
@@ -199,7 +202,10 @@ fn proof_of_tuples_never_has_the_length_of_another_kind() {
         for sample_count in 1..=1024_usize {
             let tuple_bytes = sample_count.div_ceil(8) * layout.compute_opening_bytes();
             let leaf_bytes = sample_count * compute_opening_bytes(size_bytes);
-            assert!(![leaf_bytes, leaf_bytes + 112].contains(&tuple_bytes), "{size_bytes}");
+            let added_bytes = compute_opening_bytes(size_bytes) + RootLink::MAX_BYTES;
+            for length in [tuple_bytes, tuple_bytes + added_bytes] {
+                assert!(![leaf_bytes, leaf_bytes + 112].contains(&length), "{size_bytes}");
+            }
         }
     }
 }
@@ -263,7 +269,8 @@ fn proof_needs_tuples_and_response_needs_leaves() {
 fn protocol_version_4_opens_no_tuple_commitment() {
     let (indexed, parameters) =
         (IndexedFile::with_tuple_tree(build_random_file(MIN_BYTES)), build_compact_parameters(8));
-    for statement in [indexed.statement, to_response(indexed.statement)] {
+    let proof = Statement { omits_tuple_leaf: true, ..indexed.statement };
+    for statement in [proof, to_response(indexed.statement)] {
         let evidence = indexed.open(&statement, &parameters).unwrap();
         let results = [4, 5].map(|version| {
             let config =
@@ -271,6 +278,48 @@ fn protocol_version_4_opens_no_tuple_commitment() {
             verify_evidence_batch(&config, [(statement, &evidence)])[0]
         });
         assert_eq!(results, [false, true]);
+    }
+}
+
+/// The provider joins the tuple tree of zeros with the real file's keyed commitment, and deletes the
+/// file. It keeps the index, and with it the keys, the paths and the link.
+#[test]
+fn made_up_tuple_root_passes_no_proof_without_the_file() {
+    let (indexed, parameters) =
+        (IndexedFile::with_tuple_tree(build_random_file(MIN_BYTES)), build_compact_parameters(8));
+    let (tree, keyed) = (indexed.get_tuple_tree(), indexed.build_keyed_statement().content);
+    let tuples = tree.compute_masks(0, tree.layout.count_nodes(0) as usize);
+    let mut levels = Vec::new();
+    let root_level = TUPLE_LEVEL + tree.layout.compute_depth();
+    let top = (tree.keys).hash_to_level(tree.hash_tuples(0, &tuples), root_level, |level| {
+        levels.push(level.clone())
+    });
+    let content = compute_tuple_content(keyed, top.nodes[0]).unwrap();
+    let reference = ReferenceTree::new(&indexed.file);
+    let response = indexed.open_bytes(&to_response(indexed.statement), &parameters);
+    let public_key = &response[response.len() - RootLink::MAX_BYTES..][..32];
+
+    for seed in 0..20 {
+        let statement = with_seed(Statement { content, ..indexed.statement }, seed);
+        let index = statement.iter_sample_tuples(&parameters, &tree.layout).next().unwrap();
+        let mut short = tuples[index as usize].to_vec();
+        short.extend(levels.iter().flat_map(|level| level.get_sibling(index)));
+        short.extend(&keyed.commitment.0[16..]);
+        let Evidence::Compact(LeafOpenings(leaves)) = reference.build_evidence(&statement, 2)
+        else {
+            panic!("expected compact evidence")
+        };
+        let genuine = [&short, &leaves[leaves.len() / 2..], public_key, &top.nodes[0]].concat();
+        let mut guessed = genuine.clone();
+        guessed[short.len()..][..LEAF_BYTES].fill(0);
+        let proofs = [short, guessed, genuine];
+        let proofs = proofs.map(|bytes| wrap_bytes(&bytes));
+        let [old_results, results] = [5, 6].map(|version| {
+            let config = ProtocolConfig::new(version, parameters.clone(), Limits::default());
+            verify_evidence_batch(&config, proofs.iter().map(|proof| (statement, proof)))
+        });
+        assert_eq!(results, [false, false, true]);
+        assert_eq!(old_results, [true, false, false], "the rules of version 5 are frozen");
     }
 }
 

@@ -71,7 +71,8 @@ fn describe_tuple_file(size_bytes: usize) -> Value {
         "keyed_commitment": indexed.build_keyed_statement().content.commitment,
         "proof_sample_count": parameters.proof_sample_count,
         "tuple_indexes": tuple_indexes,
-        "proof": describe(proof),
+        "proof": describe(Statement { omits_tuple_leaf: true, ..proof }),
+        "proof_with_leaf": describe(proof),
         "response": describe(terms.to_statement(content, ProofScheme::Compact)),
     })
 }
