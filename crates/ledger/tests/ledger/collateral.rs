@@ -182,3 +182,22 @@ fn version_2_starts_without_unaccepted_or_uncovered_slots() {
         [(1, true), (0, false), (1, true)]
     );
 }
+
+/// The provider signs while it is covered, and may delete the file once the slash has uncovered it.
+#[test]
+fn known_issue_refused_acceptance_counts_after_a_deposit() {
+    let mut harness = start_harness(300);
+    harness.announce_first_period();
+    harness.apply_operations(&[build_move(1, 0)]);
+    harness.file_challenges(Round(15), &[build_challenge(0, 0, Round(20))]);
+    let acceptance = [harness.build_acceptance(1)];
+    assert!(harness.check_item(&acceptance[0]).is_admissible());
+    harness.certify_each_round(Round(80));
+    harness.commit_in_next_round(&acceptance);
+    harness.assert_rejected(&acceptance[0], Rejection::InsufficientCollateral);
+    harness.apply_operations(&[build_deposit(100)]);
+    harness.commit_in_next_round(&acceptance);
+    proofledger_expected_failure::expect_failure("a replay has accepted", || {
+        assert!(!harness.get_offer(1).unwrap().is_accepted, "a replay has accepted the offer");
+    });
+}

@@ -308,3 +308,16 @@ fn migration_logs_the_retained_operations_and_the_changed_owners() {
         assert_eq!(harness.records.last().unwrap().checkpoint.get_event_range(), 3..3);
     }
 }
+
+#[test]
+fn known_issue_refund_credits_a_provider_that_was_not_slashed() {
+    let mut harness = Harness::start_announced();
+    harness.prove_and_settle(&[0, 2]);
+    harness.apply_operations(&[build_refund(0, 0)]);
+    let collateral = harness.get_collateral(0);
+    harness.prove_and_settle(&[0, 1, 2]);
+    assert_eq!(harness.list_slashes(), [(1, 0, 1)]);
+    expect_failure("the slash of provider 1", || {
+        assert_eq!(harness.get_collateral(0), collateral, "it got the slash of provider 1");
+    });
+}

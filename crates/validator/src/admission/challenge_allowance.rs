@@ -105,6 +105,13 @@ mod tests {
     }
 
     #[test]
+    fn rate_follows_the_size_of_the_committee() {
+        let mut allowance = ChallengeAllowance::new(4);
+        allowance.set_validator_count(100);
+        assert_eq!(allowance.rounds_per_challenge, 100 / NETWORK_CHALLENGES_PER_ROUND as u64);
+    }
+
+    #[test]
     fn refused_customers_take_no_memory() {
         assert!(count_passed(100, 10_000, 1).iter().sum::<usize>() <= 16 * 16 + 20 * 40);
     }

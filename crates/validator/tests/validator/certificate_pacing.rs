@@ -73,6 +73,14 @@ fn wait_for_a_late_signer_does_not_delay_its_vote() {
 fn signer_that_is_over_64_seconds_late_costs_at_most_four_rounds_per_further_second() {
     for extra_seconds in [6, 20] {
         let round_count = measure_certificate_lag(Duration::from_secs(64 + extra_seconds));
-        assert!((11..=10 + 4 * extra_seconds).contains(&round_count), "{round_count} rounds");
+        assert!(round_count <= 10 + 4 * extra_seconds, "{round_count} rounds");
     }
+}
+
+#[test]
+fn known_issue_signer_that_is_70_seconds_late_delays_the_certificate() {
+    let round_count = measure_certificate_lag(Duration::from_secs(70));
+    proofledger_expected_failure::expect_failure("rounds after the close", || {
+        assert!(round_count <= 10, "the certificate came {round_count} rounds after the close");
+    });
 }

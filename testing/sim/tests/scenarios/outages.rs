@@ -92,6 +92,18 @@ fn api_outage_of_five_times_max_pause_rounds_causes_no_slash() {
     }
 }
 
+/// The proofs start 25 rounds before the deadline, and the outage 5 rounds earlier.
+#[test]
+fn known_issue_outage_just_before_a_deadline_causes_a_miss() {
+    let mut schedule = Schedule::new(0, 4);
+    start_market(&mut schedule, 9);
+    schedule.load.sdk.as_mut().unwrap().lead_rounds = Some(25);
+    run_checked(&schedule);
+    let round = Round(PERIOD_ROUNDS - 30);
+    schedule.faults = vec![Fault { round, ..build_outage(Direction::Both, 100, 0..4) }];
+    proofledger_expected_failure::expect_failure("the SDK missed", || _ = run_checked(&schedule));
+}
+
 /// This shows that the outage is long enough to matter.
 #[test]
 fn api_outage_causes_a_miss_without_heartbeats() {

@@ -1,0 +1,11 @@
+# One faulty validator slowed the rounds with approvals
+
+**Found by** a model that wrote none of the product, by reading, and then on real processes. One validator of four filled its windows with authority operations that each had four valid approvals by unknown keys. Rounds fell from 9.8 to 1.9 a second.
+
+**Cause.** The parser verified each submission's approvals by themselves. That is too few for a batch, and no attestation covered them, so a megabyte cost five times as much as one of signed duplicates.
+
+**Fix.** Approvals are collected with the commit's other signatures and verified in the same large batches, which changes no result in any version. Attesters verify them too, but evaluation relies on that only from protocol version 6 on, because an attester of release 0.5.0 does not.
+
+**Test.** `attestation_covers_approvals_from_version_6_on`.
+
+**Cost.** None for honest traffic.
