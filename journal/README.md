@@ -22,7 +22,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | Challenges | [shared openings](shared-openings.md), [extent challenges](extent-challenges.md), [direct downloads](direct-downloads.md), [their independent test](review-retrieval.md) |
 | Periods | [one pause rule](pause-rule.md) and [its independent test](review-pause.md), [evidence of an outage](outage-evidence.md) and [its independent test](review-outage-evidence.md), [witnessed outages](witnessed-outages.md), [shedding only the excess](challenge-budget.md), [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [draining an overload](overload-drain.md) and [its measurements](overload-measurements.md), [its first seconds](overload-onset.md), [a partition's backlog](partition-backlog.md), [the seed chain](seed-chain.md) |
 | Peers | [budgets](peer-budget.md), [slow links](slow-links.md), [validators that return](returning-validators.md), [starved catch-up](catch-up-starvation.md), [a livelock of sweeps](sweep-livelock.md), [a review of fetches](fetch-review.md), [conflicting histories](conflicting-histories.md), [snapshot pins](snapshot-pins.md), [recovery without a timeout](recovery-without-timeout.md), [the handover between epochs](epoch-handover.md) |
-| Market | [records for billing](records.md), [a review of a market's life](review-market-life.md), [key rotation and the authority](key-rotation.md), [exits and maintenance](provider-exit.md), [offers](offers.md), [collateral](collateral.md), [the identity of a deposit](deposit-identity.md), [a review of deposits and the daemon](review-market-and-daemon.md) |
+| Market | [records for billing](records.md), [a review of a market's life](review-market-life.md), [key rotation and the authority](key-rotation.md), [exits and maintenance](provider-exit.md), [offers](offers.md), [collateral](collateral.md), [the identity of a deposit](deposit-identity.md), [what decides a result](market-results.md), [a review of deposits and the daemon](review-market-and-daemon.md) |
 | Disk | [block log](block-log.md), [segmented snapshots](segmented-snapshots.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [fetching fragments](fragment-fetching.md), [a pipelined backfill](backfill-pipeline.md), [a damaged history](history-damage.md), [an archive](history-archive.md) |
 | Clients | [the sending policy](client-policy.md), [its copies](client-copies.md), [a final receipt](final-receipt.md) and [its independent test](review-final-receipt.md), [its balance](client-balance.md) and [its fallback](client-fallback.md), [a client that lacks CPU](client-local-delay.md), [few connections](client-connections.md), [following addresses](client-addresses.md), [spreading proofs](proof-spreading.md), [heartbeats](client-heartbeats.md), [restarts](client-restarts.md), [a window per connection](connection-window.md), [confirming session](confirming-session.md), [congestion](client-congestion.md)†, [provider daemon](provider-agent.md), [its disk scheduler](provider-disk-scheduler.md), [hung files](provider-hung-files.md), [worker processes](provider-workers.md), [copies of a file](provider-copies.md), [a thousand daemons](provider-daemons.md), [a slow censor](slow-censor.md)†, [challenge failover](challenge-failover.md), [volumes](provider-volumes.md), [limits on offers](provider-slot-limits.md) |
 | Interfaces | [One way to read](one-way-to-read.md), [API limits](api-limits.md), [client isolation](client-isolation.md) and [shares](client-shares.md) with [their audit](share-audit.md) and [open limits](share-limits.md), [event streams](api-streams.md), [explorer](explorer.md) and [its refresh](explorer-refresh.md), [its alerts and lists](explorer-alerts-and-lists.md), [deployment](deployment.md), [stale answers](stalls-and-stale-answers.md), [verifying slashes](verifying-slashes.md), [CSV input](csv-input.md), [commands at scale](commands-at-scale.md), [unknown results](unknown-results.md), [billing queries](billing-queries.md), [admitting TLS handshakes](tls-handshake-admission.md) |

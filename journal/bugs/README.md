@@ -31,6 +31,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The list of challenges silently omitted those of version 1](commands/challenge-list-omits-version-1.md)
 - [One lying validator could grow a daemon by 500 MiB through its cleanup](commands/cleanup-collects-endless-list.md)
 - [A concatenation of two CSV exports lost the first](commands/concatenation-drops-rows.md)
+- [A corrected row of a named deposit file was paid again](commands/corrected-deposit-paid-again.md)
 - [After a failed sync, a repeated download left a corrupt file](commands/corrupt-file-after-failed-sync.md)
 - [Amounts with a decimal comma were misread](commands/decimal-comma.md)
 - [A deposit exited with 1 if only its output failed](commands/deposit-fails-on-its-output.md)
@@ -38,23 +39,37 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A download stored a truncated or zeroed file, and reported success](commands/download-of-a-forged-slot.md)
 - [`provider drain` passed on a stale list of slots](commands/drain-on-a-stale-list.md)
 - [An endless list from one validator hung `fetch_all`](commands/endless-list.md)
+- [An applied deposit was reported as rejected, and an old batch blocked its journal](commands/forgotten-result-reported-rejected.md)
 - [The advice for a new network that waits for `operator` kept it halted](commands/founding-advice-loops.md)
+- [A deposit was paid twice after its terminal had hung up](commands/hangup-deposit-paid-again.md)
 - [One validator hid a slash from `history` and `explain`, or made them fail](commands/history-trusts-absent-slash.md)
 - [Rows of `index` gave a founder on release 0.3.0 commitments that nobody could prove](commands/keyed-commitment-in-version-3-genesis.md)
 - [A command downloads a list from nearly every validator on a slow link](commands/lists-on-slow-downlink.md)
+- [After `recover`, a lost operation was reported as applied](commands/lost-operation-reported-applied.md)
 - [A market file never completed on a slow uplink](commands/market-file-on-slow-uplink.md)
+- [`move` named a false owner](commands/move-reports-false-owner.md)
 - [A named `schedule-upgrade` or `adopt-compact` failed when it was repeated later](commands/named-command-fails-after-it-took-effect.md)
 - [One validator emptied the verified billing export](commands/one-validator-truncates-the-export.md)
+- [Holders lost signatures, and a cancelled proposal was "applied"](commands/operation-files.md)
 - [Commands replaced a key, dropped modes, and took a link for a stored file](commands/outputs-replace-other-files.md)
 - [`slashes --period` was empty just after the period's certificate](commands/period-export-before-its-slashes.md)
+- [A payment from the Python guide was credited again by the commands](commands/python-reference-paid-again.md)
 - [`market` applied a row that it reported as rejected](commands/rejected-row-applied.md)
+- [A repeated `assign` file created a slot again after a move](commands/repeated-assign-creates-slot.md)
 - [The replacement of unkeyed slots fails for files that are named by slot](commands/replacement-rows-of-numbered-files.md)
 - [The documented resume of a deposit file paid twice](commands/resume-deposits-twice.md)
+- [A resumed `assign` took another customer's slot](commands/resumed-assign-takes-slot.md)
 - [A resumed file of releases undid a later command](commands/resumed-file-undoes-later-command.md)
+- [`rotate-market-key` silently dropped the journal](commands/rotation-drops-journal.md)
+- [The example of `rotate-market-key` overwrote the old key](commands/rotation-example-overwrites-key.md)
 - [CSV rows were numbered by text line](commands/rows-numbered-by-line.md)
 - [Rows of `market` had no visible result](commands/rows-without-a-result.md)
+- [Repeating a second copy gave an unrelated slot to its customer](commands/second-copy-takes-first-slot.md)
 - [After `slash_amount` rose, `explain` omitted a slash and `verify` refused it](commands/slash-after-a-raised-amount.md)
 - [Slashes could not be read on a slow downlink](commands/slash-pages-on-slow-downlink.md)
+- [An unquoted `1,500` was read as 1, and a total as a payment](commands/split-amount-and-total-row.md)
+- [Two operators' commands gave a row two slots, and reverted a quota](commands/stale-plan-applies.md)
+- [`market statement` aborted for the period of a migration](commands/statement-after-migration.md)
 - [`provider status` could lack the last challenge of a slot that was no longer listed](commands/status-lags-behind-slot-list.md)
 - [A stray quote swallowed CSV rows, and `0,1,000,` deposited 1](commands/stray-quotes-and-split-numbers.md)
 - [A forged file could make `verify` show "Valid verdict"](commands/terminal-escapes.md)

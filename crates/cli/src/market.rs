@@ -10,6 +10,7 @@ mod existing_slots;
 mod grace;
 mod journal;
 mod log;
+mod markers;
 mod operation_log;
 mod payments;
 mod plan;

@@ -258,6 +258,14 @@ impl AuthorityState {
         print_operation(client.chain(), &operation, is_json)?;
         if sequence == next_sequence {
             print_diagnostic!("The operation is applied.");
+            if let AuthorityAction::RotateMarketKey { .. } | AuthorityAction::SetAuthority(_) =
+                operation.operation
+            {
+                print_diagnostic!(
+                    "Keep each replaced key while any validator has an older backup, because `recover` \
+                     can make it current again."
+                );
+            }
             return Ok(());
         }
         print_diagnostic!("The operation was applied earlier, and not again.");

@@ -233,6 +233,8 @@ impl Client {
                 self.fetch_market_state().await.is_ok_and(|(_, config)| config.records_rejections)
             }
             ClientError::Rejected(reason) => !reason.is_retryable(),
+            // It was never sent.
+            ClientError::InvalidArgument(_) => true,
             _ => false,
         };
         if is_final { error } else { to_unknown_operation(error, sequence) }
@@ -299,7 +301,7 @@ fn require_acceptance(result: ItemResult) -> Result<ItemResult, ClientError> {
 fn to_unknown_operation(error: ClientError, sequence: u64) -> ClientError {
     let instruction = format!(
         "the operation may be applied until another one uses sequence {sequence}. Repeat it only \
-         with that sequence, which applies it at most once and returns its result"
+         with that sequence, or once `proofledger market log` shows another operation with it"
     );
     to_unknown_result(error, instruction)
 }

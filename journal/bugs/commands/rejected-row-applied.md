@@ -18,3 +18,5 @@ From version 4 on, the [ledger itself](../sdk/rejected-operation-valid-in-later-
 
 **Cost.** A rejection uses up to 2,048 sequence numbers and two more commits. Before the first provider is registered, a deposit of 0 is
 invalid, so nothing can be cancelled; the command warns of that.
+
+**Later.** Without a provider, `end_grace` is now the cancellation: it is always valid, and nobody can be slashed. `signed_rows_are_cancelled_before_a_provider_is_registered` shows it.

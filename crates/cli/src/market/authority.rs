@@ -51,11 +51,13 @@ pub struct SetAuthority {
 /// Replace the key that signs market operations
 ///
 /// The old key stops working at once. If it is in the authority, the new key replaces it there too.
+/// Keep the old key file: a `recover` that discards the rotation makes that key current again.
 #[derive(Args)]
 #[command(group = ArgGroup::new("new").required(true))]
 #[command(after_help = "Example:
   proofledger keygen new-market.key
-  proofledger market rotate-market-key --new-key new-market.key && mv new-market.key market.key")]
+  proofledger market rotate-market-key --new-key new-market.key
+  export PROOFLEDGER_MARKET_KEY=new-market.key")]
 pub struct RotateMarketKey {
     /// The new key file, which signs the operation too
     #[arg(long, value_name = "FILE", group = "new")]

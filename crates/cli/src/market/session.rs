@@ -25,6 +25,7 @@ use super::journal::{
     Journal, OperationKind, PlannedOperation, RowKey, RowRecord, RowRecords, RowState,
     find_directory, get_default_directory, has_journal, link_directory, register_directory,
 };
+use super::markers::{build_completion_marker, plan_markers};
 use super::plan::plan_operations;
 use super::refunds::{find_refunded_rows, wait_for_committed_refunds};
 use super::request::{Request, RequestRow};
@@ -293,15 +294,20 @@ impl Session {
                 format_count(count, "row is", "rows are")
             ),
         })?;
-        if let Some(first) = plan.operations.first().filter(|_| request.source.has_orders) {
-            ensure_coded!(
-                !lacks_matches,
-                AmbiguousRepetition,
-                "nothing was applied: {}a release before 0.6.0 has completed this name without a new \
-                 slot for this row, and the provider has none for it now. If it is a new order, use \
-                 another --idempotency-key",
+        let marker = build_completion_marker(request);
+        let missing_marker = plan_markers(&self.connection, marker.as_slice()).await?;
+        let is_completed = marker.is_some() && missing_marker.is_empty();
+        if let Some(first) = plan.operations.first()
+            && (is_completed || lacks_matches && request.source.has_orders)
+        {
+            // Another command may have completed the rows since their slots were listed.
+            anyhow::ensure!(self.fetch_state().await?.status == state.status, StalePlan);
+            return Err(ErrorCode::AmbiguousRepetition.attach_to(anyhow!(
+                "nothing was applied: {}an earlier command has completed this input, and this journal \
+                 does not have the slot that it got, which may be moved or released. Use the journal \
+                 of that command, or for a new order a new --idempotency-key",
                 request.format_position(&request.rows[first.row_index])
-            );
+            )));
         }
         let check = self.journal.state.created.check_plan(request, &plan.operations);
         check
@@ -319,7 +325,12 @@ impl Session {
         run.is_reported &= plan.operations.is_empty() && plan.labels.is_empty();
         drop(records);
         self.apply_plan(request, plan, scheme).await?;
-        Ok(collect_results(request, &self.journal.read_newest_records()?, &self.applied_keys))
+        let records = self.journal.read_newest_records()?;
+        if request.rows.iter().all(|row| records.contains_key(&row.key)) {
+            self.apply_plan(request, Plan { operations: missing_marker, ..Plan::default() }, None)
+                .await?;
+        }
+        Ok(collect_results(request, &records, &self.applied_keys))
     }
 
     /// Returns the context of an error that precedes the signatures of a plan.
@@ -410,7 +421,8 @@ impl Session {
         while operations.len() + labels.len() > 0 {
             let mut capacity = BatchCapacity::new(self.send_window.get());
             let mut tail = Vec::from_iter(labels.drain(..capacity.reserve_operations(&labels)));
-            if tail.is_empty() && request.source.has_orders {
+            let has_rows = operations.as_slice().first().is_some_and(|planned| planned.is_row);
+            if tail.is_empty() && has_rows && request.source.has_orders {
                 tail.push(PlannedOperation::new(MarketOperation::CANCELLATION));
                 capacity.reserve_operations(&tail);
             }

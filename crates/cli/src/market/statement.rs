@@ -11,7 +11,7 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
 use proofledger_types::api::{PeriodGroups, SlotGroup};
-use proofledger_types::{Checkpoint, CheckpointIndex, Event, Period};
+use proofledger_types::{Checkpoint, CheckpointIndex, Event, Period, SlotId};
 
 use self::totals::{Grouping, Statement};
 use crate::certified_log::{LogReader, ProofReader};
@@ -130,6 +130,19 @@ async fn add_periods(
     let mut state_pages = pin!(stream_groups(connection, periods.start, true));
     while let Some(page) = state_pages.try_next().await? {
         page.groups.iter().for_each(|group| statement.add_slots(&group.states));
+    }
+    // A migration logs only the latest operations, so its period's new slots can lack their events.
+    let has_migration =
+        opening.get_logs().is_none() && connection.client.chain().genesis().version < 5;
+    if has_migration && periods.len() > 1 {
+        let mut state_pages = pin!(stream_groups(connection, periods.start + 1, true));
+        let mut slots = 0..;
+        while let Some(page) = state_pages.try_next().await? {
+            let states = page.groups.iter().flat_map(|group| &group.states);
+            states
+                .zip(&mut slots)
+                .for_each(|(state, slot)| statement.add_new_slot(SlotId(slot), state.size_bytes));
+        }
     }
     let last_closing = fetch_closing_checkpoint(connection, periods.end - 1).await?;
     let mut reader = ProofReader::<Event>::new(connection, opening.get_event_range().start);

@@ -18,7 +18,17 @@ use super::{Journal, Run};
 
 /// The identity of a row, which does not depend on its position in the file.
 #[derive(
-    Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct RowKey([u8; 16]);
 

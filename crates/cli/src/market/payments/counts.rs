@@ -1,19 +1,19 @@
 //! How many rows are credited under a name, as the ledger records it.
 //!
 //! A row without a reference is identified by its provider and amount, so its correction looks like a
-//! new payment. It shows only in that the file has fewer credited rows than its name. Each *marker*, a
-//! deposit of 0, states a lower bound of that count. The markers of a count are its hexadecimal
-//! prefixes, so that about 100 lookups decide whether any recorded count exceeds a given one.
+//! new payment. It shows only in that the file has fewer credited rows than its name. Each marker states
+//! a lower bound of that count. The markers of a count are its hexadecimal prefixes,
+//! so that about 100 lookups decide whether any recorded count exceeds a given one.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
 use proofledger_types::api::{DepositQuery, DepositState};
-use proofledger_types::{Amount, Digest, MarketOperation, ProviderId};
 
 use super::fetch_states;
 use crate::connection::Connection;
 use crate::market::journal::PlannedOperation;
+use crate::market::markers::{build_marker, plan_markers};
 
 /// The offsets of the hexadecimal digits of a count. The ledger holds at most 2^24 references.
 const DIGIT_OFFSETS: [u32; 7] = [0, 4, 8, 12, 16, 20, 24];
@@ -40,9 +40,7 @@ fn iter_larger_bounds(count: u64) -> impl Iterator<Item = u64> {
 
 impl PaymentCount {
     fn build_marker(self, name: &str, bound: u64) -> DepositQuery {
-        let identity = (name, self.has_reference, bound);
-        let reference = Digest::hash_value("proofledger/v6/payment-count", &identity);
-        DepositQuery { reference, provider: ProviderId(0), amount: Amount(0) }
+        build_marker("proofledger/v6/payment-count", &(name, self.has_reference, bound))
     }
 
     /// Returns whether the ledger has a larger count for `name`.
@@ -60,12 +58,7 @@ impl PaymentCount {
     ) -> Result<Vec<PlannedOperation>> {
         let bounds = list_lower_bounds(self.count).into_iter().rev();
         let markers = Vec::from_iter(bounds.map(|bound| self.build_marker(name, bound)));
-        let states = fetch_states(connection, &markers).await?;
-        let missing = markers.into_iter().zip(states).filter(|it| it.1 == DepositState::Unused);
-        let plan_marker = |(DepositQuery { reference, provider, amount }, _)| {
-            PlannedOperation::new(MarketOperation::Deposit { provider, amount, reference })
-        };
-        Ok(missing.map(plan_marker).collect())
+        plan_markers(connection, &markers).await
     }
 }
 

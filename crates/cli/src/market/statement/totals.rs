@@ -95,6 +95,13 @@ impl Statement {
         }
     }
 
+    /// Appends `slot` without an account, if it is the next one.
+    pub fn add_new_slot(&mut self, slot: SlotId, size_bytes: u64) {
+        if slot.to_usize() == self.sizes.len() {
+            self.add_slot(0, size_bytes);
+        }
+    }
+
     /// Applies the next event. It ignores one that precedes the first period.
     pub fn add_event(&mut self, event: &Event) -> Result<()> {
         if event.period < self.periods.start {
@@ -134,10 +141,8 @@ impl Statement {
             payments.refund_count += 1;
             payments.refunded_amount += u128::from(refund.amount.0);
         }
-        if let Some(MarketOperation::AssignSlot { slot, record }) = event.get_applied_operation()
-            && slot.to_usize() == self.sizes.len()
-        {
-            self.add_slot(0, record.content.size_bytes);
+        if let Some(MarketOperation::AssignSlot { slot, record }) = event.get_applied_operation() {
+            self.add_new_slot(*slot, record.content.size_bytes);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Digest, ProofScheme};
 use serde_json::{Value, json};
 
@@ -75,9 +76,43 @@ fn repeated_row_keeps_its_slot_whatever_has_happened_to_that() {
         &[(4, "1", ""), (3, "0", ""), (2, "0", "2"), (1, "0", "")],
     );
     assert_eq!(assign_slots(&network, ASSIGN_COMMAND), [10, 9, 8, 6]);
-    write_orders(&network, "again.csv", &[(1, "0", "")]);
-    assert_eq!(assign_slots(&network, "market assign --from-csv again.csv"), [11], "a new order");
+    let error =
+        network.directory.query_error(&format!("{ASSIGN_COMMAND} --journal-directory lost"));
+    assert_eq!(error["code"], "ambiguous_repetition");
+    write_orders(&network, "again.csv", &[(1, "0", ""), (4, "1", "")]);
+    assert_eq!(
+        assign_slots(&network, "market assign --from-csv again.csv"),
+        [11, 10],
+        "a new order"
+    );
     assert_eq!(list_customers(&network), json!([0, 0, 0, 1, 1, 0]));
+}
+
+#[test]
+fn named_assignment_is_refused_without_its_journal() {
+    let network = start_network(ProofScheme::Token);
+    let content = format!("--commitment {} --size-bytes 1", Digest::default());
+    let command = format!("market assign --provider 0 {content} --idempotency-key a");
+    network.directory.run_command(&command);
+    let error = network.directory.query_error(&format!("{command} --journal-directory lost"));
+    assert_eq!(error["code"], "ambiguous_repetition");
+}
+
+#[test]
+fn known_issue_edited_file_without_its_journal_orders_a_released_slot_again() {
+    let network = start_network(ProofScheme::Token);
+    write_orders(&network, "orders.csv", &[(1, "", "")]);
+    network.directory.run_command(ASSIGN_COMMAND);
+    network.directory.run_command("market release --slot 6");
+    write_orders(&network, "orders.csv", &[(1, "", ""), (2, "", "")]);
+    let result =
+        network.directory.try_command(&format!("{ASSIGN_COMMAND} --csv --journal-directory lost"));
+    expect_failure("the row has a second slot", || {
+        assert!(
+            !result.is_ok_and(|table| table.contains("2,applied,")),
+            "the row has a second slot"
+        );
+    });
 }
 
 #[test]

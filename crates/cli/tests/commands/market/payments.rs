@@ -1,5 +1,6 @@
 //! A payment is credited once, however its file is edited, saved, split or repeated.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Amount, Digest, MarketOperation, ProofScheme, ProviderId, files};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -236,6 +237,17 @@ fn payment_with_the_reference_of_the_earlier_python_guide_is_not_credited_again(
 }
 
 #[test]
+fn known_issue_references_that_differ_in_case_are_one_payment() {
+    let network = start_network(ProofScheme::Token);
+    let command = "market add-collateral --provider 0 --amount 5 --reference";
+    network.directory.run_command(&format!("{command} pi_aB3"));
+    let is_refused = network.directory.try_command(&format!("{command} pi_Ab3")).is_err();
+    expect_failure("the second payment is lost", || {
+        assert!(is_refused || get_deposits(&network) == [10, 0], "the second payment is lost");
+    });
+}
+
+#[test]
 fn validator_that_reports_a_payment_as_credited_cannot_suppress_it() {
     let network = start_network(ProofScheme::Token);
     let proxy = RewritingProxy::start(&network, &[0]);
@@ -274,6 +286,22 @@ fn deposit_interrupted_by_migration_is_credited_once() {
         network.directory.assert_output(&command, "It was applied earlier, and not again");
         assert_eq!(get_balance(&network.directory), 777);
     }
+}
+
+#[test]
+fn statement_from_the_period_of_a_migration_is_the_sum_of_its_periods() {
+    let (network, _validators) = start_migrated_network();
+    let directory = &network.directory;
+    directory.run_command("market end-grace");
+    network.wait_for_ledger("period", 5);
+    let count_owed = |periods: &str| -> u64 {
+        let rows = directory.run_command(&format!("market statement --json {periods}"));
+        rows.lines()
+            .map(|row| row.parse::<Value>().unwrap()["owed_slot_periods"].as_u64().unwrap())
+            .sum()
+    };
+    let counts = ["--period 2", "--period 3", "--first-period 2 --last-period 3"].map(count_owed);
+    assert!(counts[0] > 0 && counts[1] > 0 && counts[0] + counts[1] == counts[2], "{counts:?}");
 }
 
 /// Credits the first two rows of a file with the references that release 0.4.0 gave them.

@@ -1,0 +1,53 @@
+# What decides the result of a market command
+
+**Problem.** Models that wrote none of the product found deposits that were paid twice in five ways, lost operations that were reported as applied, and an unchanged `assign` file that billed a customer for a slot it had never ordered.
+It was the fourth release with such bugs. The commands inferred what had happened from three sources, and each had a gap:
+
+| Source | Gap |
+| --- | --- |
+| The validators' last 65,536 results | `sequence_used` also means "forgotten", and the distance to an operation says nothing across a recovery |
+| Row positions and a hash chain in the journal | They covered only signed rows, and not existing slots or customers |
+| The present slots | A move, a release or a new customer changes which row a slot seems to fulfill |
+
+**Decision.** Three mechanisms replace them.
+
+1. **The certified event log decides.** A request that validators do not confirm as a whole has its unused numbers cancelled, and its results are then read from the log. A resumed command no longer sends its old operations again,
+   which deleted both rules for "is this batch mine" and the retention arithmetic. Operations are in ascending order among the other events, so a search from the end in growing steps finds one. The same search gives the last operation that a recovery has kept.
+2. **Each row has a record** under its content and its count of equal rows, with its slot, whether that has its customer, and the sequence number that the record depends on. A recovery is then a filter on records.
+   They are in an append-only file per run, because the journal is replaced once per request, and two million records in it would be written 500 times.
+3. **A stale plan is made again.** The command settles its batch and starts over with the same code as a repetition.
+
+## The rest of a request whose first numbers are taken
+
+The ledger applies operation n + 1 whoever has used n. So "nothing later in a stale plan applies" needs either a ledger rule or an argument for each kind of operation.
+
+| Option | Result |
+| --- | --- |
+| Send the first operation alone | Rejected by reasoning: the same race recurs at the start of every later request |
+| One operation per request | Exact, but two million slots would take two million commits |
+| Bind each operation to the digest of its predecessor | Exact for every signer, and the right end state. It is a new signed format, and networks in version 5 would still need the rest of this table. Not built |
+| A guard operation at the start of a request | The other command can take the guard's number too |
+| **End each request of an `assign` file with another kind of operation** | Chosen. A creation names the next slot identifier, so it applies only while the sequence number minus the slot count is the planned one. Any other operation raises that difference for good |
+| **Undo** | Chosen for the two values that depend on a read: a new slot's customer, and an unstated `extent_quota`. The log shows which values the rest of the request has overwritten |
+
+Deposits and refunds are guarded by the ledger, and moves and releases depend on no read, so their rest may apply.
+What remains: a program or an older command that creates exactly as many slots as it takes numbers lines up with the rest of a request. An overwritten value is wrong until its undo commits, or until the repetition if the command is killed in between.
+
+My first version labeled each created slot that still had no customer. While writing the model test I found that wrong: if a file orders one content for two customers, another file can take the first slot for the second customer, who then has two.
+All incomplete rows of such a content are now matched again.
+
+## Markers
+
+A lost journal cannot know that a name or a file was completed. A deposit of 0 can tell it, because the ledger keeps each reference for ever and answers lookups.
+One marker says that a set of `assign` rows is complete. Others bound the count of rows that are credited under a name. A single marker with the count would need a lookup for every larger count,
+so the markers are the count's hexadecimal prefixes: one per nonzero digit is written, and at most 105 are looked up. A marker in the same request as its rows could apply without them, so it takes a commit of its own.
+Each uses one of the 2^24 references.
+
+**Not chosen.** Remembering every `assign` row across all files would swallow a new order for content that was once released. A row is a repetition only under the same name, with the same rows, or at the same path.
+My first identity of a row omitted its other commitments, and two existing tests showed that the documented replacement of an unkeyed slot then counted as a repetition.
+
+## Cost
+
+A resumed command takes up to one cancellation per signed operation, and waits for a certificate. The journal has format 2, which earlier releases refuse.
+
+**Tests.** `market::identity::*`, `market::contention::*`, `market::model::*` and `search_agrees_with_a_scan`.
