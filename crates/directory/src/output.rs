@@ -5,10 +5,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
+use rustix::fs::{
+    Advice, CWD, RenameFlags, XattrFlags, fadvise, fremovexattr, fsetxattr, getxattr, renameat_with,
+};
 use rustix::io::Errno;
 
 use crate::sync_parent_directory;
+
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// Syncs `file` and renames it from `partial_path` to `path`. With `may_replace`, it takes over the
 /// owner and mode of a file at `path`. Without it, such a file gives [`ErrorKind::AlreadyExists`].
@@ -31,7 +36,7 @@ pub fn persist_file(
     sync_parent_directory(path)
 }
 
-/// Gives `file` the owner, group and mode of the regular file at `path`, if there is one. Only root can
+/// Gives `file` the owner, group, ACL and mode of the regular file at `path`, if there is one. Only root can
 /// keep another owner. If the group cannot be kept, the new one gets the permissions of other users.
 fn copy_owner_and_mode(path: &Path, file: &File) -> io::Result<()> {
     let expected = match fs::metadata(path) {
@@ -43,7 +48,14 @@ fn copy_owner_and_mode(path: &Path, file: &File) -> io::Result<()> {
     if actual.gid() != expected.gid() && fchown(file, None, Some(expected.gid())).is_err() {
         mode = mode & 0o707 | (mode & 0o7) << 3;
     }
-    if actual.mode() & 0o777 != mode {
+    // With an ACL, the group's bits of the mode are its mask.
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    match getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
+        Ok(length) => fsetxattr(file, ACL_ATTRIBUTE, &acl[..length], XattrFlags::empty())?,
+        // The new file can have inherited one from its directory.
+        Err(_) => _ = fremovexattr(file, ACL_ATTRIBUTE),
+    }
+    if file.metadata()?.mode() & 0o777 != mode {
         file.set_permissions(Permissions::from_mode(mode))?;
     }
     if actual.uid() != expected.uid() {
@@ -85,6 +97,27 @@ mod tests {
             replace_file(&path, b"new").unwrap();
             assert_eq!(get_access().unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn replacement_keeps_the_acl() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("file");
+        fs::write(&path, "old").unwrap();
+        // Version 2, then the owner, user 1234, the group, the mask and the others.
+        let mut expected = 2_u32.to_le_bytes().to_vec();
+        for (tag, permissions, id) in
+            [(1_u16, 6_u16, !0), (2, 4, 1234_u32), (4, 0, !0), (16, 4, !0), (32, 0, !0)]
+        {
+            expected.extend(
+                [&tag.to_le_bytes()[..], &permissions.to_le_bytes(), &id.to_le_bytes()].concat(),
+            );
+        }
+        rustix::fs::setxattr(&path, ACL_ATTRIBUTE, &expected, XattrFlags::empty()).unwrap();
+        replace_file(&path, b"new").unwrap();
+        let mut actual = [0; 64];
+        let length = getxattr(&path, ACL_ATTRIBUTE, &mut actual[..]).unwrap();
+        assert_eq!(actual[..length], expected);
     }
 
     #[test]

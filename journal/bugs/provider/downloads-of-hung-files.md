@@ -4,11 +4,12 @@
 
 **Cause.** The download lane gave four workers to one path before the first had timed out. A proof that returned from an intact range then cleared the path's record, so four more followed.
 
-**Fix.** A download job holds its path's only permit until its worker is idle or has exited. So downloads add no stalled worker to the one that the file's proof would cost.
+**Fix.** The download jobs of a path run one at a time, and none starts while an earlier one has left a killed worker. So downloads add no stalled worker to the one that a dead file's proof would cost.
+My first version held the permit until that worker exited. A tester showed that one lost read then blocked a provable file's downloads for good. Now a proof that returns admits the next download, twice at most, so a file with dead ranges costs up to three workers.
 The permit is per volume, so a new mount gets a new one. Downloads from a coarse summary also stay in the download lane, where they yield to responses.
 
 Allowing further workers while the volume has spare ones would have kept the rate, but lowers the documented tolerance by three workers, because the task limit shows only when a fork fails.
 
 **Cost.** RATE
 
-**Tests.** `downloads_of_dead_files_cost_no_more_workers_than_their_proofs` and `file_with_a_stalled_download_gets_no_further_one_after_a_proof_has_returned` both failed first.
+**Tests.** `downloads_of_dead_files_cost_no_more_workers_than_their_proofs` and an earlier form of `stalled_download_blocks_the_next_until_a_proof_returns_and_three_block_it_for_good` both failed first.

@@ -24,6 +24,14 @@ Below one extent per timeout every file gives up, and below the rate of escalati
 
 **What the first version broke.** A router that silently drops open connections cost 31 challenges, because the request's silence and the provider's ended together. A connection that has worked now gets half of the timeout. And two of four concurrent escalations still gave up, on an expired filing instead of an unknown one. Two closed keep-alive connections, a timeout apart, ended a file that had only been refused in between.
 
+A model that had not seen the design then found three more faults in it, two of them regressions:
+
+| Fault | Fix |
+| --- | --- |
+| 40 lost files at the start of a manifest stalled the provider, and failed its 20 intact files in every run. I had rejected another design for this very effect | A refusal settles an extent, and counts as one. Resetting the meter instead would let a provider trickle between refusals |
+| Answers that stopped just short of an extent counted as progress for ever | The bytes of a request that stores nothing are taken back. That is at most one extent, unlike the design above |
+| Eight providers behind one slow link each looked eight times too slow | A provider that is sending is charged its share of the running requests |
+
 **Cost.** A file's first extent travels alone, which adds one round trip. A filing that is repeated after an unknown result can use the quota twice.
 
-**Tests.** `rate_is_that_of_the_last_timeout_whatever_the_number_of_requests`, `suspension_is_no_silence_of_the_provider`, `silent_provider_gets_no_request_after_one_timeout` and `refusals_of_a_proxy_fail_no_file_while_others_arrive`. Only its reproducer covers the concurrent escalations.
+**Tests.** `rate_is_that_of_the_last_timeout_whatever_the_number_of_requests`, `suspension_is_no_silence_of_the_provider`, `silent_provider_gets_no_request_after_one_timeout`, `lost_files_do_not_fail_the_intact_ones_of_their_provider`, `answers_that_stop_halfway_are_no_progress` and `refusals_of_a_proxy_fail_no_file_while_others_arrive`. Only its reproducer covers the concurrent escalations.

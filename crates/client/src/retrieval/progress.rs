@@ -26,6 +26,7 @@ pub(super) struct ProgressMeter {
     waited_duration: Duration,
     counted_until: Instant,
     byte_count: u64,
+    received_at: Option<Instant>,
     /// `waited_duration` and `byte_count` at most once per tick. Only the first is older than `timeout`.
     samples: VecDeque<(Duration, u64)>,
 }
@@ -33,7 +34,14 @@ pub(super) struct ProgressMeter {
 impl ProgressMeter {
     pub fn new(timeout: Duration, now: Instant) -> Self {
         let (waited_duration, samples) = (Duration::ZERO, [(Duration::ZERO, 0)].into());
-        Self { timeout, waited_duration, counted_until: now, byte_count: 0, samples }
+        Self {
+            timeout,
+            waited_duration,
+            counted_until: now,
+            byte_count: 0,
+            received_at: None,
+            samples,
+        }
     }
 
     /// Returns how often a waiting request calls [`Self::record_wait`].
@@ -45,15 +53,23 @@ impl ProgressMeter {
         self.waited_duration
     }
 
-    pub fn record_bytes(&mut self, byte_count: u64) {
-        self.byte_count += byte_count;
+    pub fn record_bytes(&mut self, byte_count: u64, now: Instant) {
+        (self.byte_count, self.received_at) = (self.byte_count + byte_count, Some(now));
+    }
+
+    /// Replaces the `recorded_bytes` of a request that has ended by what it was worth.
+    pub fn correct_bytes(&mut self, recorded_bytes: u64, useful_bytes: u64) {
+        self.byte_count = self.byte_count - recorded_bytes + useful_bytes;
     }
 
     /// Records a wait from `started_at` until `now`. One of more than two ticks included a suspension.
-    pub fn record_wait(&mut self, started_at: Instant, now: Instant) {
+    /// A provider that is sending answers only for its `link_share`, because the others may fill the link.
+    pub fn record_wait(&mut self, started_at: Instant, now: Instant, link_share: f64) {
         self.expire_samples(now);
         let duration = now.saturating_duration_since(started_at.max(self.counted_until));
-        self.waited_duration += duration.min(2 * self.get_tick());
+        let is_sending = self.received_at.is_some_and(|time| now < time + self.timeout / 2);
+        let share = if is_sending { link_share } else { 1.0 };
+        self.waited_duration += duration.min(2 * self.get_tick()).mul_f64(share);
         self.counted_until = now;
         if self
             .samples
@@ -84,7 +100,7 @@ impl ProgressMeter {
         let (time, byte_count) = self.samples[0];
         let duration = self.waited_duration - time;
         (duration >= self.timeout)
-            .then(|| (self.byte_count - byte_count) as f64 / duration.as_secs_f64())
+            .then(|| self.byte_count.saturating_sub(byte_count) as f64 / duration.as_secs_f64())
     }
 }
 
@@ -104,8 +120,8 @@ mod tests {
     ) {
         for _ in 0..seconds {
             let started_at = std::mem::replace(now, *now + Duration::from_secs(1));
-            meter.record_bytes(rate);
-            (0..request_count).for_each(|_| meter.record_wait(started_at, *now));
+            meter.record_bytes(rate, *now);
+            (0..request_count).for_each(|_| meter.record_wait(started_at, *now, 1.0));
         }
     }
 
@@ -126,13 +142,27 @@ mod tests {
     }
 
     #[test]
+    fn provider_answers_for_its_share_of_the_link_unless_it_is_silent() {
+        for (rate, seconds, expected) in [(1000, 200, 8000.0), (0, 16, 0.0)] {
+            let mut now = Instant::now();
+            let mut meter = ProgressMeter::new(TIMEOUT, now);
+            for _ in 0..seconds {
+                now += Duration::from_secs(1);
+                (rate > 0).then(|| meter.record_bytes(rate, now));
+                meter.record_wait(now - Duration::from_secs(1), now, 0.125);
+            }
+            assert_eq!(meter.measure_rate(now), Some(expected));
+        }
+    }
+
+    #[test]
     fn suspension_is_no_silence_of_the_provider() {
         for (seconds, expected) in [(15, Some(875.0)), (3600, None)] {
             let mut now = Instant::now();
             let mut meter = ProgressMeter::new(TIMEOUT, now);
             run_requests(&mut meter, &mut now, 1, 100, 1000);
             let resumed_at = now + Duration::from_secs(seconds);
-            meter.record_wait(now, resumed_at);
+            meter.record_wait(now, resumed_at, 1.0);
             assert_eq!(meter.measure_rate(resumed_at), expected);
         }
     }

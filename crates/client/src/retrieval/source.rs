@@ -3,6 +3,7 @@
 //! No redirect is followed, every answer has a limit, and a published URL reaches only public
 //! addresses unless the network itself is private.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub(super) enum FailureKind {
     Untrusted,
     /// The provider, a proxy or the link serves other requests first.
     Busy,
+    /// The provider has tried for long to read this file.
+    Hung,
     Expired,
     /// The provider cannot prove the run's first extent.
     Withheld,
@@ -64,6 +67,8 @@ pub(super) struct ProviderSource {
     /// The message of the last failure of any file, unless an extent has arrived since.
     last_failure: Mutex<Option<String>>,
     has_delivered: AtomicBool,
+    /// Each running request holds a clone.
+    request_token: Arc<()>,
 }
 
 impl ProviderSource {
@@ -85,6 +90,7 @@ impl ProviderSource {
             meter: ProgressMeter::new(timeout, Instant::now()).into(),
             last_failure: Mutex::default(),
             has_delivered: false.into(),
+            request_token: Arc::default(),
         }
     }
 
@@ -135,6 +141,7 @@ impl ProviderSource {
     pub async fn wait_for<T, E>(
         &self,
         future: impl Future<Output = T>,
+        get_link_share: impl Fn() -> f64,
         check: impl Fn() -> Result<(), E>,
     ) -> Result<T, E> {
         let (mut future, tick) = (std::pin::pin!(future), self.meter.lock().get_tick());
@@ -142,21 +149,24 @@ impl ProviderSource {
             check()?;
             let started_at = Instant::now();
             let output = timeout(tick, &mut future).await;
-            self.meter.lock().record_wait(started_at, Instant::now());
+            self.meter.lock().record_wait(started_at, Instant::now(), get_link_share());
             if let Ok(output) = output {
                 return Ok(output);
             }
         }
     }
 
-    /// Records the result of a request whose body had `body_bytes`. A short extent counts as a whole one,
-    /// because it would take a whole challenge.
+    /// Records the result of a request whose body had `body_bytes`. An answer that settles an extent counts
+    /// as a whole one, also if that is short or refused, so lost files do not stall the intact ones.
     pub fn record_result(&self, body_bytes: usize, failure: Option<&Failure>) {
         *self.last_failure.lock() = failure.map(|failure| failure.message.clone());
-        if failure.is_none() {
-            self.has_delivered.store(true, Relaxed);
-            self.meter.lock().record_bytes(EXTENT_BYTES.saturating_sub(body_bytes as u64));
-        }
+        self.has_delivered.fetch_or(failure.is_none(), Relaxed);
+        let useful_bytes = match failure.map(|failure| failure.kind) {
+            None => EXTENT_BYTES.max(body_bytes as u64),
+            Some(FailureKind::Withheld | FailureKind::Hung) => EXTENT_BYTES,
+            Some(_) => 0,
+        };
+        self.meter.lock().correct_bytes(body_bytes as u64, useful_bytes);
     }
 
     pub fn describe_failure(&self, message: &str) -> String {
@@ -171,23 +181,35 @@ impl ProviderSource {
         signed: &SignedRetrievalRequest,
         max_bytes: usize,
         min_rate: f64,
+        count_all_requests: impl Fn() -> usize,
         body: &mut Vec<u8>,
     ) -> Result<Result<(), Failure>, Stall> {
         let (timeout, started_at) = (self.timeout, self.get_waited_duration());
         // A connection that has worked gets half, which leaves time for a new one if a router has dropped it.
         let expires_at = Mutex::new(started_at + timeout);
         let record_bytes = |byte_count: usize| {
-            self.meter.lock().record_bytes(byte_count as u64);
+            self.meter.lock().record_bytes(byte_count as u64, Instant::now());
             *expires_at.lock() = self.get_waited_duration() + timeout / 2;
         };
         let check = || match self.check_progress(min_rate) {
             Ok(()) if self.get_waited_duration() >= *expires_at.lock() => Err(None),
             result => result.map_err(Some),
         };
+        let request_token = self.request_token.clone();
+        let get_link_share = || {
+            let own_count = Arc::strong_count(&request_token) - 1;
+            own_count as f64 / count_all_requests().max(own_count) as f64
+        };
         let result = match self
-            .wait_for(self.exchange(signed, max_bytes, record_bytes, body), check)
+            .wait_for(self.exchange(signed, max_bytes, record_bytes, body), get_link_share, check)
             .await
         {
+            // The daemon waits this long only for a file that hangs.
+            Ok(Err(Failure { kind: FailureKind::Busy, message }))
+                if self.get_waited_duration() - started_at > timeout / SHRINK_DIVISOR =>
+            {
+                Err(Failure { kind: FailureKind::Hung, message })
+            }
             Ok(result) => result,
             Err(Some(stall)) => return Err(stall),
             Err(None) => {

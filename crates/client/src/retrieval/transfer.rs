@@ -232,7 +232,7 @@ impl<'a> Transfer<'a> {
         async move {
             if !delay.is_zero()
                 && let Err(stall) =
-                    source.wait_for(sleep(delay), || source.check_progress(min_rate)).await
+                    source.wait_for(sleep(delay), || 1.0, || source.check_progress(min_rate)).await
             {
                 return Ok(Err(stall));
             }
@@ -254,7 +254,9 @@ impl<'a> Transfer<'a> {
             let mut body = retriever.take_buffer();
             let (max_bytes, started_at) =
                 (run.compute_max_body_bytes(content.size_bytes), source.get_waited_duration());
-            let fetched = source.fetch_run(&signed, max_bytes, min_rate, &mut body).await;
+            let count_requests = || MAX_REQUESTS - retriever.request_permits.available_permits();
+            let fetched =
+                source.fetch_run(&signed, max_bytes, min_rate, count_requests, &mut body).await;
             let (duration, body_bytes) = (source.get_waited_duration() - started_at, body.len());
             if matches!(&fetched, Ok(Err(failure)) if failure.kind == FailureKind::Expired) {
                 client.shared.request_sync();

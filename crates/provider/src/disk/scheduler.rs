@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::Round;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, OwnedMutexGuard, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::latency::MIN_TIMEOUT;
@@ -34,6 +34,13 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// dead for a day loses about 50 further workers.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A file of which only some ranges hang costs downloads at most this many workers.
+const MAX_KILLED_EXCLUSIVE_WORKERS: usize = 3;
+
+/// The lock of a path's exclusive jobs. Each of their killed workers holds a clone of its value.
+type PathGate = tokio::sync::Mutex<Arc<()>>;
+type PathPermit = OwnedMutexGuard<Arc<()>>;
+
 #[derive(Clone, Copy)]
 pub struct Demand {
     pub class: Class,
@@ -43,7 +50,7 @@ pub struct Demand {
     pub min_timeout: Duration,
     /// Whether the job uses the state directory, which may be inside a slot directory.
     pub is_state: bool,
-    /// Whether at most one such job may have a worker in its path, including a killed one.
+    /// Whether at most one such job may run in its path.
     pub is_exclusive: bool,
 }
 
@@ -81,8 +88,8 @@ struct State {
     mounts: MountTable,
     volumes: Volumes,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
-    /// One permit for each path with an exclusive job. See [`Scheduler::acquire_path_permit`].
-    path_permits: HashMap<(VolumeId, Arc<Path>), Weak<Semaphore>>,
+    /// See [`Scheduler::acquire_path_permit`].
+    path_gates: HashMap<(VolumeId, Arc<Path>), Weak<PathGate>>,
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
@@ -270,25 +277,30 @@ impl Scheduler {
         }
     }
 
-    /// An exclusive job holds the only permit of its path until its worker is idle or has exited. So
-    /// however many requests customers send, a hung file costs one worker, as its proof would.
-    async fn acquire_path_permit(
-        &self,
-        path: &Arc<Path>,
-        demand: Demand,
-    ) -> Option<OwnedSemaphorePermit> {
+    /// Exclusive jobs of one path run one at a time. While one of them has left a killed worker, downloads
+    /// wait until another call on the path has returned, as after one lost read. So however many requests
+    /// customers send, a dead file costs one worker, as its proof would.
+    async fn acquire_path_permit(&self, path: &Arc<Path>, demand: Demand) -> Option<PathPermit> {
         if !demand.is_exclusive || demand.is_state {
             return None;
         }
-        let semaphore = {
+        let gate = {
             let mut state = self.state.lock();
             let key = (state.find_volume(path, false), path.clone());
-            let entry = state.path_permits.entry(key).or_default();
-            let semaphore = entry.upgrade().unwrap_or_else(|| Semaphore::new(1).into());
-            *entry = Arc::downgrade(&semaphore);
-            semaphore
+            let entry = state.path_gates.entry(key).or_default();
+            let gate = entry.upgrade().unwrap_or_default();
+            *entry = Arc::downgrade(&gate);
+            gate
         };
-        semaphore.acquire_owned().await.ok()
+        let permit = gate.lock_owned().await;
+        loop {
+            let killed_count = Arc::strong_count(&permit) - 1;
+            let is_blocked = demand.class == Class::Download && self.is_hung(path);
+            if killed_count == 0 || killed_count < MAX_KILLED_EXCLUSIVE_WORKERS && !is_blocked {
+                return Some(permit);
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 
     /// The result has no worker if the mounts have changed.
@@ -436,7 +448,7 @@ impl Scheduler {
         self.refresh_mounts();
         let mut state = self.state.lock();
         state.slow_paths.retain(|_, slow| take(&mut slow.is_used) || slow.killed_worker.is_some());
-        state.path_permits.retain(|_, semaphore| semaphore.strong_count() > 0);
+        state.path_gates.retain(|_, gate| gate.strong_count() > 0);
         state.volumes.remove_unused();
     }
 
@@ -477,7 +489,7 @@ pub struct Lease {
     rank: Rank,
     receiver: oneshot::Receiver<Worker>,
     worker: Option<Worker>,
-    path_permit: Option<OwnedSemaphorePermit>,
+    path_permit: Option<PathPermit>,
 }
 
 impl Lease {
@@ -565,7 +577,10 @@ impl Drop for Lease {
         });
         let Some((worker, latency, exit)) = killed else { return };
         let (scheduler, path) = (self.scheduler.clone(), self.path.clone());
-        let path_permit = self.path_permit.take();
+        let path_gate = self
+            .path_permit
+            .as_ref()
+            .map(|permit| (OwnedMutexGuard::mutex(permit).clone(), Arc::clone(permit)));
         scheduler.worker_killed.notify_one();
         tokio::spawn(async move {
             let killed_at = Instant::now();
@@ -583,7 +598,7 @@ impl Drop for Lease {
                     state.slow_paths.entry(path).and_modify(|slow| slow.killed_worker = None);
                 }
             });
-            drop(path_permit);
+            drop(path_gate);
         });
     }
 }

@@ -32,6 +32,8 @@ struct HashEntry {
     is_running: bool,
     /// The version that the last successful hash read.
     hashed_version: Option<FileVersion>,
+    /// The `version` at the end of the last hash, even if that failed.
+    attempted_version: Option<FileVersion>,
     /// The commitments that the hashes of that version yielded.
     commitments: Vec<Digest>,
     /// Whether the file has a tuple commitment too, which none of those hashes computed.
@@ -113,6 +115,7 @@ impl HashHistory {
         let new = HashEntry {
             is_running: false,
             hashed_version: None,
+            attempted_version: None,
             commitments: Vec::new(),
             lacks_tuple_commitment: false,
             version,
@@ -209,9 +212,11 @@ impl Prover {
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
             let version = result.as_ref().ok().map(|hashed| hashed.record.version);
             let is_repeated = std::mem::replace(&mut entry.hashed_version, version) == version;
+            let is_first_attempt =
+                entry.attempted_version.replace(entry.version) != Some(entry.version);
             if is_useful {
                 entry.next_version_delay = Duration::ZERO;
-            } else if !is_repeated || version.is_none() {
+            } else if is_first_attempt {
                 entry.next_version_delay = entry.delay;
             }
             // A hash without the tuple tree must not cause that to be built again.

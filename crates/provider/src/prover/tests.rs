@@ -548,6 +548,12 @@ async fn damaged_file_is_hashed_only_after_the_search_for_a_copy() {
 
 #[tokio::test]
 async fn repeated_hashes_of_a_wrong_file_do_not_delay_the_hash_of_its_correction() {
+    for is_readable in [true, false] {
+        check_hash_of_correction(is_readable).await;
+    }
+}
+
+async fn check_hash_of_correction(is_readable: bool) {
     let fixture = Fixture::new(ProofScheme::Compact, 50_000);
     let (prover, path) = (&fixture.prover, Arc::<Path>::from(fixture.get_path("slots/copy")));
     let write_version = |contents: &[u8]| {
@@ -556,6 +562,9 @@ async fn repeated_hashes_of_a_wrong_file_do_not_delay_the_hash_of_its_correction
         FileVersion::from(&path.metadata().unwrap())
     };
     let (version, mut now) = (write_version(&[0; 50_000]), std::time::Instant::now());
+    if !is_readable {
+        fs::remove_file(&path).unwrap();
+    }
     for _ in 0..6 {
         now += std::time::Duration::from_secs(3600);
         assert!(prover.hashes.lock().try_start(&path, version, now));

@@ -213,3 +213,43 @@ fn connection_that_stops_in_an_answer_is_replaced_before_the_provider_counts_as_
         "retrieved"
     );
 }
+
+/// The lost files take every place of the command for longer than the timeout.
+#[test]
+fn lost_files_do_not_fail_the_intact_ones_of_their_provider() {
+    let market = Market::start(&[[20 * EXTENT; 33].as_slice(), &[1]].concat(), 0, |_| {});
+    let (_daemon, address) = market.start_server(FAST_SERVER);
+    let url = start_proxy(address, |head, response| {
+        if !head.contains("/slots/33/") {
+            std::thread::sleep(Duration::from_millis(200));
+            let body = r#"{"code":"unreadable","message":"lost"}"#;
+            *response = format!("HTTP/1.1 500 No\r\nconnection: close\r\n\r\n{body}").into();
+        }
+    });
+    let (_, rows, errors) = market.retrieve_files(&format!(
+        "--manifest commitments.csv --output-directory all --url {url} --timeout 8s"
+    ));
+    let stored = Vec::from_iter(
+        rows.iter().filter(|row| row["result"] == "retrieved").map(|row| &row["slot"]),
+    );
+    assert_eq!(stored, [33], "{errors}");
+}
+
+#[test]
+fn answers_that_stop_halfway_are_no_progress() {
+    let market = Market::start(&[2 * EXTENT; 24], 0, |_| {});
+    market.wait_for_customer();
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let url = start_mock(|_, mut stream| {
+        // The server then goes silent, so that the command ends in any case.
+        if REQUEST_COUNT.fetch_add(1, Relaxed) < 64 {
+            write!(stream, "HTTP/1.1 200 OK\r\n\r\n{}", "a".repeat(EXTENT))?;
+        }
+        std::io::copy(&mut stream, &mut std::io::sink()).map(drop)
+    });
+    let (is_success, rows, _) = market.retrieve_files(&format!(
+        "--manifest commitments.csv --output-directory all --url {url} --timeout 8s"
+    ));
+    assert!(!is_success && rows.len() == 24, "{rows:?}");
+    assert!(REQUEST_COUNT.load(Relaxed) <= 40, "{REQUEST_COUNT:?} requests");
+}

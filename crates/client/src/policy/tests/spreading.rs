@@ -53,7 +53,7 @@ fn providers_send_evenly_over_the_first_twelfth() {
         // The bound on the round is 4 ahead.
         counts[(round - OPENED_ROUND + 4) as usize / 21] += 1;
     }
-    assert!(counts.iter().all(|count| (20..=30).contains(count)), "{counts:?}");
+    assert!(counts.iter().all(|count| (22..=28).contains(count)), "{counts:?}");
 }
 
 /// The peak rate is 133 providers a second.

@@ -324,19 +324,23 @@ async fn downloads_of_dead_files_cost_no_more_workers_than_their_proofs() {
     simulation.assert_jobs_run("/srv/intact", Class::Proof, 10, 1).await;
 }
 
-/// Only some ranges of the file hang, so its proofs return.
+/// Only some ranges of the file hang, or the disk has lost single reads.
 #[tokio::test(start_paused = true)]
-async fn file_with_a_stalled_download_gets_no_further_one_after_a_proof_has_returned() {
+async fn stalled_download_blocks_the_next_until_a_proof_returns_and_three_block_it_for_good() {
     let simulation = Simulation::start_limited(1000, &["/srv"]).await;
     let (path, demand) =
         (Path::new("/srv/file-0").into(), Demand::new(Class::Download, Round::MAX));
-    let mut lease = simulation.scheduler.acquire_worker(&path, demand).await;
-    lease.call(&Path::new("/srv/dead").into(), &UseProcessor(0)).await.unwrap_err();
-    drop(lease);
-    simulation.start_jobs("/srv/file", 0..1, Class::Proof).join_all().await;
-    simulation.scheduler.refresh_paths();
-    let _download = simulation.start_jobs("/srv/file", 0..1, Class::Download);
-    sleep(Duration::from_secs(60)).await;
-    assert_eq!(simulation.disks.count_calls("/srv/file"), 1);
+    for killed_count in 1..=3 {
+        let mut lease = simulation.scheduler.acquire_worker(&path, demand).await;
+        lease.call(&Path::new("/srv/dead").into(), &UseProcessor(0)).await.unwrap_err();
+        drop(lease);
+        let mut download = simulation.start_jobs("/srv/file", 0..1, Class::Download);
+        sleep(Duration::from_secs(10)).await;
+        assert!(download.try_join_next().is_none());
+        simulation.start_jobs("/srv/file", 0..1, Class::Proof).join_all().await;
+        simulation.scheduler.refresh_paths();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(download.try_join_next().is_some(), killed_count < 3);
+    }
     simulation.assert_jobs_run("/srv/other", Class::Download, 8, 4).await;
 }
