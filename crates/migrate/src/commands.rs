@@ -284,17 +284,24 @@ impl<'a> OpenBundle<'a> {
         let (bundle, stated_digest): (Bundle, Digest) = reader.read_record()?;
         let actual = bundle.restart.kind;
         ensure!(actual == kind, "{} is the bundle of a {actual}, not of a {kind}", path.display());
+        let describe_failure =
+            || format!("cannot read the data directory {}", validator.data_directory.display());
         let open_directory = || {
             create_directory(&validator.data_directory)?;
             let directory = StoppedDirectory::open(&validator.data_directory, &network.chain)?;
-            let (owner, id) = (
-                directory
-                    .get_owner()
-                    .filter(|&owner| owner != ValidatorId::NONE)
-                    .unwrap_or(validator.id),
-                validator.id,
-            );
+            let id = validator.id;
+            let owner =
+                directory.get_owner().filter(|&owner| owner != ValidatorId::NONE).unwrap_or(id);
             ensure!(owner == id, "it belongs to validator {owner}, but this is validator {id}");
+            Ok(directory)
+        };
+        let directory = open_directory().with_context(describe_failure)?;
+        let base = Base::new(network, &bundle)
+            .with_context(|| format!("cannot use {}", path.display()))?;
+        // The bundle and the log each take the memory of a snapshot interval.
+        let handovers = bundle.handovers.clone();
+        drop(bundle);
+        let replay_log = || {
             let contents = directory.read_contents(&network.chain)?;
             let position = contents.log_position;
             let mut log = ReplayedLog::new(network, contents, &[])?;
@@ -302,14 +309,9 @@ impl<'a> OpenBundle<'a> {
                 let position = SyncedPosition { generation: log.generation, log: position };
                 !validator.is_stale_position(position)
             });
-            Ok((directory, log))
+            anyhow::Ok(log)
         };
-        let (directory, log) = open_directory().with_context(|| {
-            format!("cannot read the data directory {}", validator.data_directory.display())
-        })?;
-        let base = Base::new(network, &bundle)
-            .with_context(|| format!("cannot use {}", path.display()))?;
-        let handovers = bundle.handovers;
+        let log = replay_log().with_context(describe_failure)?;
         Ok(Self { validator, network, reader, directory, log, base, handovers, stated_digest })
     }
 

@@ -1,7 +1,10 @@
 //! The files that operators exchange: a header line, and then checksummed records.
+//!
+//! A record can be as large as a log, so its encoding is never held in memory.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +23,42 @@ pub struct FileKind {
 pub const EXPORT: FileKind = FileKind { name: "an export", header: b"proofledger export v1\n" };
 pub const BUNDLE: FileKind = FileKind { name: "a bundle", header: b"proofledger bundle v1\n" };
 
+/// The length and the digest before each record.
+const RECORD_HEADER_BYTES: usize = size_of::<(u64, Digest)>();
+const BUFFER_BYTES: usize = 1 << 16;
+
+/// Hashes the bytes that are read from or written to `inner`.
+struct HashingStream<T> {
+    inner: T,
+    hasher: blake3::Hasher,
+}
+
+impl<T> HashingStream<T> {
+    fn new(inner: T) -> Self {
+        Self { inner, hasher: blake3::Hasher::new() }
+    }
+
+    fn compute_header(&self) -> (u64, Digest) {
+        (self.hasher.count(), self.hasher.finalize().into())
+    }
+}
+
+impl<T: Read> Read for HashingStream<T> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.inner.read(buffer).inspect(|&count| _ = self.hasher.update(&buffer[..count]))
+    }
+}
+
+impl<T: Write> Write for HashingStream<T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.inner.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
+
 /// Writes a temporary file, which gets its name only when it is complete.
 pub struct RecordWriter {
     writer: BufWriter<NamedTempFile>,
@@ -35,9 +74,17 @@ impl RecordWriter {
     }
 
     pub fn append_record(&mut self, value: &impl BorshSerialize) -> Result<()> {
-        let bytes = encode(value);
-        self.write_bytes(&encode(&(bytes.len() as u64, Digest::hash_bytes(&bytes))))?;
-        self.write_bytes(&bytes)
+        let mut write_record = || {
+            let offset = self.writer.stream_position()?;
+            self.writer.write_all(&[0; RECORD_HEADER_BYTES])?;
+            let mut body =
+                BufWriter::with_capacity(BUFFER_BYTES, HashingStream::new(&mut self.writer));
+            value.serialize(&mut body).and_then(|()| body.flush())?;
+            let header = encode(&body.get_ref().compute_header());
+            drop(body);
+            self.writer.get_ref().as_file().write_all_at(&header, offset)
+        };
+        write_record().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
@@ -75,11 +122,19 @@ impl RecordReader {
     }
 
     pub fn read_record<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let header = self.read_bytes(size_of::<(u64, Digest)>() as u64)?;
+        let header = self.read_bytes(RECORD_HEADER_BYTES as u64)?;
         let value = match decode::<(u64, Digest)>(&header) {
             Ok((byte_count, digest)) => {
-                let bytes = self.read_bytes(byte_count)?;
-                decode(&bytes).ok().filter(|_| Digest::hash_bytes(&bytes) == digest)
+                let stream = HashingStream::new(self.reader.by_ref().take(byte_count));
+                let mut body = BufReader::with_capacity(BUFFER_BYTES, stream);
+                match borsh::from_reader(&mut body) {
+                    Err(error) if error.raw_os_error().is_some() => {
+                        return Err(error).context(format!("cannot read {}", self.path.display()));
+                    }
+                    value => value
+                        .ok()
+                        .filter(|_| body.get_ref().compute_header() == (byte_count, digest)),
+                }
             }
             Err(_) => None,
         };

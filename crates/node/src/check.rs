@@ -13,7 +13,7 @@ use rustix::fs::{Access, access};
 
 use crate::NodeConfig;
 use crate::committee_watch::load_own_address;
-use crate::initialization::{get_marker_file, get_validator_files};
+use crate::initialization::{KeyMarker, get_validator_files};
 use crate::node::{derive_observer_keys, find_directory_owner, load_identity, load_registry};
 
 /// The result of a check that has found no error.
@@ -56,10 +56,11 @@ pub fn check_config(config: &NodeConfig, is_observer: bool) -> anyhow::Result<Ch
     check_write_access(directory)
         .with_context(|| format!("cannot write data_directory {}", directory.display()))?;
     let owner = find_directory_owner(config, &identity)?;
+    let marker = KeyMarker::new(config, &identity.chain, identity.keys.signing_key.public_key());
     let state = match Storage::check_identity(directory, &chain, owner)? {
         true => "initialized",
         false if is_observer => "empty",
-        false if get_marker_file(config, &chain).exists() => "empty, so the node recovers",
+        false if marker.is_key_used() => "empty, so the node recovers",
         false => {
             let warning = "data_directory is empty, which counts as a lost disk; if this key has \
                            never run on this chain, run `proofledger init` first";

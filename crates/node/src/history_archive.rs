@@ -23,6 +23,8 @@ use crate::NodeConfig;
 /// It differs from a data directory's file, so that neither is taken for the other.
 const DATABASE_FILE: &str = "archive.redb";
 const HANDOVERS_FILE: &str = "handovers.json";
+/// The index of the first checkpoint, if that is not 1.
+const FIRST_INDEX_FILE: &str = "first-checkpoint.json";
 /// An import syncs after this much.
 const IMPORT_BATCH_BYTES: usize = 32 << 20;
 
@@ -113,12 +115,35 @@ impl HistoryArchive {
         Ok(self.history.read_checkpoint(index)?.map(|(checkpoint, _)| checkpoint))
     }
 
+    pub fn read_first_index(&self) -> Result<CheckpointIndex> {
+        let path = self.directory.location().join(FIRST_INDEX_FILE);
+        Ok(if path.try_exists()? { files::read_json(&path)? } else { CheckpointIndex(1) })
+    }
+
+    /// Makes an empty archive start at `index`. Fails for one that starts elsewhere.
+    pub fn set_first_index(&self, index: CheckpointIndex) -> Result<()> {
+        let stored_index = self.read_first_index()?;
+        if stored_index != index {
+            ensure!(
+                self.history.get_latest_checkpoint()?.is_none(),
+                "the archive starts at checkpoint {stored_index}, not {index}; export to a new directory"
+            );
+            replace_file(
+                &self.directory.path().join(FIRST_INDEX_FILE),
+                &serde_json::to_vec(&index)?,
+            )?;
+        }
+        Ok(())
+    }
+
     /// Returns the end of the first unbroken range of certified checkpoints, or `None` if it is empty.
     /// The repair of a damaged page leaves a gap, which an export then fills.
     pub fn find_last_checkpoint(&self) -> Result<Option<Checkpoint>> {
         let Some(latest) = self.history.get_latest_checkpoint()? else { return Ok(None) };
         let gaps = self.history.read_gaps_through(latest.checkpoint.clone())?;
-        match gaps.iter().map(|gap| gap.first_index).min() {
+        let first_index = self.read_first_index()?;
+        let gaps = gaps.iter().filter(|gap| gap.last_index >= first_index);
+        match gaps.map(|gap| gap.first_index).min() {
             Some(index) => self.read_checkpoint(index - 1),
             None => Ok(Some(latest.checkpoint)),
         }
@@ -162,7 +187,7 @@ impl HistoryArchive {
             || format!("the certificate of checkpoint {} is invalid", checkpoint.index),
         )?;
         let (last_index, last_digest) = (checkpoint.index, checkpoint.compute_digest());
-        let range = HistoryGap { first_index: CheckpointIndex(1), last_index, last_digest };
+        let range = HistoryGap { first_index: self.read_first_index()?, last_index, last_digest };
         self.iter_verified(chain, range).try_for_each(|entry| entry.map(drop))?;
         Ok(latest.checkpoint)
     }

@@ -1,12 +1,15 @@
 //! Declares, once per key and chain, that a validator has signed nothing.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::ensure;
+use proofledger_directory::replace_file;
 use proofledger_migrate::commands::ValidatorFiles;
+use proofledger_migrate::read_signed_position;
 use proofledger_storage::Storage;
-use proofledger_types::{Chain, MIN_LIVE_PROTOCOL_VERSION, ValidatorId};
+use proofledger_types::{Chain, MIN_LIVE_PROTOCOL_VERSION, PublicKey, ValidatorId};
 
 use crate::NodeConfig;
 use crate::node::{find_directory_owner, load_identity};
@@ -33,33 +36,61 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
         config.genesis_file.display()
     );
     config.check_key_record_access()?;
-    let marker_file = get_marker_file(config, &chain);
-    if marker_file.exists() && !Storage::exists(&config.data_directory) {
-        return Ok(Initialization::Repeated { marker_file });
+    let marker = KeyMarker::new(config, &chain, identity.keys.signing_key.public_key());
+    if marker.is_key_used() && !Storage::exists(&config.data_directory) {
+        return Ok(Initialization::Repeated { marker_file: marker.path });
     }
     Storage::initialize(&config.data_directory, &chain, owner)?;
-    mark_key_as_used(&marker_file);
+    marker.mark_key_as_used();
     Ok(Initialization::Created)
 }
 
-/// Returns the validator that the data directory belongs to, or [`ValidatorId::NONE`].
-pub fn read_directory_owner(config: &NodeConfig) -> anyhow::Result<ValidatorId> {
-    Ok(Storage::read_owner(&config.data_directory)?)
+/// The file that lists the keys which may have signed under the name of `key_file`. It outlives the data
+/// directory.
+#[derive(Clone)]
+pub(crate) struct KeyMarker {
+    path: PathBuf,
+    public_key: PublicKey,
+    period_file: PathBuf,
+    chain: Arc<Chain>,
 }
 
-/// Creates the marker, which outlives the data directory. A failure is no error, because the peers also
-/// detect a repeated initialization.
-pub(crate) fn mark_key_as_used(marker_file: &Path) {
-    let directory = marker_file.with_file_name(".");
-    let _ = File::create_new(marker_file).and_then(|_| File::open(directory)?.sync_all());
+impl KeyMarker {
+    pub fn new(config: &NodeConfig, chain: &Arc<Chain>, public_key: PublicKey) -> Self {
+        let [path, period_file] =
+            ["initialized", "period"].map(|it| config.get_key_record_file(chain, it));
+        Self { path, public_key, period_file, chain: chain.clone() }
+    }
+
+    /// Returns whether the key may have signed.
+    pub fn is_key_used(&self) -> bool {
+        let Ok(text) = fs::read_to_string(&self.path) else { return self.path.exists() };
+        let keys = text.lines().map(str::parse).collect::<Result<Vec<PublicKey>, _>>();
+        match keys {
+            // A founder is the successor of no other key.
+            _ if self.chain.genesis_epoch().find_validator(&self.public_key).is_some() => true,
+            Ok(keys) if !keys.is_empty() => keys.contains(&self.public_key),
+            // An earlier release names no key, but the `.period` record is signed.
+            _ => {
+                let identity = self.chain.identity();
+                !self.period_file.exists()
+                    || read_signed_position(&self.period_file, identity, self.public_key).is_some()
+            }
+        }
+    }
+
+    /// Adds the key. A failure is no error, because the peers also detect a repeated initialization.
+    pub fn mark_key_as_used(&self) {
+        let (text, line) =
+            (fs::read_to_string(&self.path).unwrap_or_default(), self.public_key.to_string());
+        if !text.lines().any(|listed| listed == line) {
+            let _ = replace_file(&self.path, format!("{text}{line}\n").as_bytes());
+        }
+    }
 }
 
 /// Returns where validator `id` keeps its data, and the record of its last restart manifest.
 pub fn get_validator_files(config: &NodeConfig, chain: &Chain, id: ValidatorId) -> ValidatorFiles {
     let record_file = config.get_key_record_file(chain, "restart");
     ValidatorFiles { id, data_directory: config.data_directory.clone(), record_file }
-}
-
-pub(crate) fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {
-    config.get_key_record_file(chain, "initialized")
 }

@@ -10,6 +10,7 @@
 //! | `server` | answers peers' catch-up requests from disk |
 //! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
 //! | `stamp` | replaces the file that reveals a copy of the data directory |
+//! | `kept-history` | opens the histories in `abandoned-N/` for the peers |
 //! | `committee` | stores and reloads addresses, and searches for the current committee over HTTP |
 //! | main, `api` | the client API and admission |
 
@@ -26,6 +27,7 @@ mod frames;
 mod handle;
 mod history_archive;
 mod initialization;
+mod kept_history;
 mod key_records;
 mod logging;
 mod metrics;
@@ -44,7 +46,7 @@ pub use config::{LogFormat, NodeConfig};
 pub use control::Control;
 pub use extension::{Extension, NoExtension};
 pub use history_archive::HistoryArchive;
-pub use initialization::{Initialization, get_validator_files, initialize, read_directory_owner};
+pub use initialization::{Initialization, get_validator_files, initialize};
 pub use logging::LogGuard;
 pub use proofledger_api::OUTAGE_BYPASS_TTL;
 pub use proofledger_transport::LinkConditions;

@@ -13,8 +13,8 @@ use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
 use proofledger_validator::{
-    Batching, Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION,
-    Sequencer, restore,
+    ArchiveCommand, Batching, Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES,
+    PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -26,7 +26,8 @@ use crate::archive_queue::{ArchiveQueue, count_bytes};
 use crate::committee_watch::{CommitteeWatch, load_own_address, load_side_files};
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
-use crate::initialization::{get_marker_file, get_validator_files};
+use crate::initialization::{KeyMarker, get_validator_files};
+use crate::kept_history::serve_kept_histories;
 use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
@@ -107,6 +108,7 @@ pub(crate) fn run<E: Extension>(
     let files = get_validator_files(config, &chain, own_id);
     let applied_generation = files.read_generation()?;
     if let Err(error) = sequencer.require_generation(applied_generation) {
+        storage.archive(vec![ArchiveCommand::Sync])?;
         storage.mark_abandoned(&[])?;
         warn!("{error}");
         return Ok(Outcome::Abandoned);
@@ -198,11 +200,15 @@ pub(crate) fn run<E: Extension>(
         supervisor.spawn_thread("stamp", recorder.build_stamp_writer())?;
     }
 
+    if storage.has_kept_history()? {
+        let (storage, chain) = (storage.clone(), chain.clone());
+        supervisor.spawn_thread("kept-history", move || serve_kept_histories(&storage, &chain))?;
+    }
+
     supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
-    let marker_file = get_marker_file(config, &chain);
     let context = WorkerContext {
-        marker_file,
+        marker: KeyMarker::new(config, &chain, public_key),
         storage: storage.clone(),
         archive: archive.clone(),
         feeds: feeds.clone(),
@@ -237,6 +243,8 @@ pub(crate) fn run<E: Extension>(
     if let Err(error) = &result
         && let Some(error @ FatalError::MissedRestart { handovers, .. }) = error.downcast_ref()
     {
+        // The records of the replay may be their only copy.
+        archive.sync_commands(EXIT_SYNC_TIMEOUT);
         let continued = chain.clone_at_genesis();
         continued.add_handovers(handovers)?;
         if continued.find_validator_id(&public_key).is_none() {

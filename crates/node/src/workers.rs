@@ -1,7 +1,6 @@
 //! The threads that do the sequencer's disk and ledger work.
 
 use std::iter::repeat;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvError, Sender};
@@ -25,7 +24,7 @@ use crate::archive_queue::ArchiveQueue;
 use crate::evaluation_priority::EvaluationPriority;
 use crate::frames::encode_frame;
 use crate::handle::{Completion, SequencerHandle};
-use crate::initialization::mark_key_as_used;
+use crate::initialization::KeyMarker;
 use crate::stale_disk::DiskRecorder;
 use crate::supervisor::Supervisor;
 
@@ -57,7 +56,7 @@ pub(crate) struct ServedRequest {
 /// What the worker threads share.
 #[derive(Clone)]
 pub(crate) struct WorkerContext {
-    pub marker_file: PathBuf,
+    pub marker: KeyMarker,
     pub storage: Arc<Storage>,
     pub archive: Arc<ArchiveQueue>,
     pub feeds: Arc<Feeds>,
@@ -194,7 +193,7 @@ impl WorkerContext {
             // An own block is sent only after this write. A start before `init` logs no block.
             let is_block = |command: &_| matches!(command, LogCommand::AppendBlock(_));
             if !is_key_marked && commands.iter().any(is_block) {
-                mark_key_as_used(&self.marker_file);
+                self.marker.mark_key_as_used();
                 is_key_marked = true;
             }
             let started_at = Instant::now();

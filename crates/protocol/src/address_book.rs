@@ -15,9 +15,11 @@ pub struct Addresses {
     pub peer_address: String,
     /// The base URL of the client API.
     pub api_url: String,
-    /// A record has chosen an address, so a host may be dialed only where [`crate::is_public_ip`]
+    /// A record has chosen `api_url`, so its host may be dialed only where [`crate::is_public_ip`]
     /// holds. A validator could otherwise direct requests into the network of each client.
     pub must_be_public: bool,
+    /// The same for `peer_address`.
+    pub peer_must_be_public: bool,
 }
 
 /// A record, with the addresses that the genesis file had when the record arrived. One that differs
@@ -92,17 +94,20 @@ impl AddressBook {
         let entries = self.0.read();
         let mut addresses = entries.file_addresses.get(transport_key).cloned().unwrap_or_default();
         let Some(stored) = entries.records.get(transport_key) else { return addresses };
-        for (address, replaced, published) in [
+        let Addresses { peer_address, api_url, must_be_public, peer_must_be_public } =
+            &mut addresses;
+        for (address, must_be_public, replaced, published) in [
             (
-                &mut addresses.peer_address,
+                peer_address,
+                peer_must_be_public,
                 &stored.replaced_peer_address,
                 &stored.record.peer_address,
             ),
-            (&mut addresses.api_url, &stored.replaced_api_url, &stored.record.api_url),
+            (api_url, must_be_public, &stored.replaced_api_url, &stored.record.api_url),
         ] {
             if (address == replaced || address.is_empty()) && address != published {
                 address.clone_from(published);
-                addresses.must_be_public = !entries.allows_private_addresses;
+                *must_be_public = !entries.allows_private_addresses;
             }
         }
         addresses

@@ -12,6 +12,7 @@ mod error;
 mod handovers;
 mod history;
 mod import;
+mod kept_history;
 mod log;
 mod outage_history;
 mod pacing;

@@ -21,6 +21,7 @@ use crate::abandoned::restore_signing_floor;
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
+use crate::kept_history::KeptHistories;
 use crate::log::{Appender, Log, LogPosition};
 use crate::outage_history::{read_outage_history, save_outage_history};
 use crate::pending_restart::read_pending_restart;
@@ -41,6 +42,7 @@ pub struct Storage {
     history: Arc<History>,
     /// Those of the handovers. No certificate of a later epoch proves a closing checkpoint.
     closing_certificates: Mutex<Vec<Certificate>>,
+    pub(crate) kept_histories: Mutex<Option<Arc<KeptHistories>>>,
     pub(crate) log: Arc<Log>,
     pub(crate) snapshots: Snapshots,
     pub(crate) directory: Arc<Directory>,
@@ -105,6 +107,7 @@ impl Storage {
             extent_retention_rounds,
             history,
             closing_certificates,
+            kept_histories: Mutex::default(),
             log,
             snapshots,
             directory,
@@ -402,7 +405,7 @@ impl Store for Storage {
         &self,
         index: CheckpointIndex,
     ) -> StoreResult<Option<(Checkpoint, Option<Certificate>)>> {
-        Ok(self.history.read_checkpoint(index)?)
+        Ok(self.read_any_history(index, |history| history.read_checkpoint(index))?)
     }
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
@@ -414,7 +417,8 @@ impl Store for Storage {
         index: CheckpointIndex,
         offsets: Range<u64>,
     ) -> StoreResult<Option<BlobRange>> {
-        Ok(self.history.read_record_bytes(index, offsets)?)
+        Ok(self
+            .read_any_history(index, |history| history.read_record_bytes(index, offsets.clone()))?)
     }
 
     fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>> {

@@ -34,7 +34,7 @@ impl Resolver {
     }
 
     pub fn set_addresses(&mut self, peer: ValidatorId, addresses: &Addresses) {
-        let is_allowed = if addresses.must_be_public { is_public_ip } else { |_| true };
+        let is_allowed = if addresses.peer_must_be_public { is_public_ip } else { |_| true };
         let host = Host::with_filter(addresses.peer_address.clone(), is_allowed);
         let is_resolving = self.entries.get(&peer).is_some_and(|entry| entry.is_resolving);
         self.entries.insert(peer, Entry { host, is_resolving });

@@ -28,6 +28,9 @@ pub enum ArchiveSubcommand {
         /// Keep running, and add new checkpoints every 5 s
         #[arg(long)]
         follow: bool,
+        /// Start a new archive at this checkpoint, because the validators have lost an earlier one
+        #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(u64).range(1..))]
+        first_checkpoint: Option<u64>,
     },
     /// Check every record of an archive against genesis, offline
     #[command(after_help = "Example:\n  proofledger history verify archive")]
@@ -52,10 +55,10 @@ pub enum ArchiveSubcommand {
 impl ArchiveSubcommand {
     pub async fn run(self, network: &NetworkOptions) -> Result<()> {
         match self {
-            Self::Export { output, follow } => {
+            Self::Export { output, follow, first_checkpoint } => {
                 let shutdown = listen_for_shutdown()?;
                 tokio::select! {
-                    result = export_records(network, &output, follow) => result,
+                    result = export_records(network, &output, follow, first_checkpoint) => result,
                     () = shutdown => {
                         ensure!(follow, "the export was interrupted; run it again to continue");
                         Ok(())
@@ -64,8 +67,10 @@ impl ArchiveSubcommand {
             }
             Self::Verify { directory } => {
                 let chain = network.genesis.read_chain()?;
-                let last = HistoryArchive::open(&directory)?.verify_records(&chain)?;
-                print_diagnostic!("Verified the checkpoints 1 to {}.", last.index);
+                let archive = HistoryArchive::open(&directory)?;
+                let (first_index, last) =
+                    (archive.read_first_index()?, archive.verify_records(&chain)?);
+                print_diagnostic!("Verified the checkpoints {first_index} to {}.", last.index);
                 Ok(())
             }
             Self::Import { directory, config } => {
@@ -92,9 +97,15 @@ impl ArchiveSubcommand {
 #[error("cannot fetch the history")]
 struct FetchFailure;
 
-async fn export_records(network: &NetworkOptions, directory: &Path, follow: bool) -> Result<()> {
+async fn export_records(
+    network: &NetworkOptions,
+    directory: &Path,
+    follow: bool,
+    first_index: Option<u64>,
+) -> Result<()> {
     let client = network.create_checked_client().await?;
     let (archive, damaged_path) = HistoryArchive::create(directory)?;
+    first_index.map(|index| archive.set_first_index(CheckpointIndex(index))).transpose()?;
     let (mut last, mut was_stale) = (archive.find_last_checkpoint()?, false);
     if let Some(path) = damaged_path {
         print_diagnostic!(
@@ -147,12 +158,22 @@ async fn append_new_records(
     let max_distance =
         connection.client.chain().latest_epoch().limits().backfill_checkpoints as u64;
     // The archive must end with a certificate, which can be that of a later checkpoint than `head`.
+    let first_index = archive.read_first_index()?;
+    ensure!(
+        first_index <= head.index + 1,
+        "--first-checkpoint is {first_index}, but the newest certified checkpoint is {}",
+        head.index
+    );
+    let get_index = |last: &Option<Checkpoint>| get_index(last).max(first_index - 1);
     let (mut end_index, mut certified_index) = (head.index, get_index(last));
     let mut covering: Option<Certificate> = None;
     while get_index(last) < end_index {
         let first = get_index(last) + 1;
         let fetch = async |client: Client| Ok(client.get_records(first).await?);
-        let mut entries = connection.fetch_verified(fetch).await.context(FetchFailure)?;
+        let entries = connection.fetch_verified(fetch).await.with_context(|| {
+            format!("checkpoint {first} is unavailable; if it is lost, start a new archive with --first-checkpoint")
+        });
+        let mut entries = entries.context(FetchFailure)?;
         let previous_digest = entries[0].0.checkpoint.previous_digest;
         let is_linked = last.as_ref().is_none_or(|last| last.compute_digest() == previous_digest);
         ensure!(is_linked, describe_fork(first - 1));

@@ -391,3 +391,21 @@ fn send_request(api_url: &str, request_line: &str) -> String {
     write!(stream, "{request_line} HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
     std::io::read_to_string(stream).unwrap_or_default()
 }
+
+/// Its genesis file lists only addresses at which no validator listens any more.
+#[test]
+fn known_issue_daemon_that_knows_no_current_address_is_slashed() {
+    let network = Network::start(ProofScheme::Token);
+    let mut genesis: proofledger_types::Genesis =
+        files::read_json(&network.directory.get_path("genesis.json")).unwrap();
+    let socket = crate::founding::reserve_port();
+    for entry in &mut genesis.validators {
+        entry.api_url = format!("http://{}", socket.local_addr().unwrap());
+    }
+    files::write_json(&network.directory.get_path("outdated.json"), &genesis).unwrap();
+    let _agent = network.start_agent(0, "--genesis outdated.json");
+    let slashes = network.collect_slashes(0);
+    proofledger_expected_failure::expect_failure("is slashed", || {
+        assert!(slashes.iter().all(|slash| slash.2 != 0), "the running provider is slashed");
+    });
+}

@@ -129,6 +129,30 @@ fn extent_survives_the_restart_of_every_validator() {
 }
 
 #[test]
+fn known_issue_backfill_omits_the_extents() {
+    let mut extents = ExtentNetwork::start(&[100], |parameters| {
+        parameters.response_window_rounds = 200;
+        parameters.snapshot_interval_checkpoints = 4;
+    });
+    let _agent = extents.network.start_agent(0, "");
+    extents.wait_for_quota();
+    let challenge = extents.run_future(extents.file_extent(0, 0));
+    extents.run_future(extents.fetch_bytes(&extents.client, challenge, (0, 0))).unwrap();
+    // A snapshot then covers the extent, so no replay restores it.
+    let round = extents.run_future(extents.client.get_status()).unwrap().ledger.commit_round;
+    extents.network.wait_for_round(round + 100);
+    let validator = extents.network.devnet.get_validator(ValidatorId(0));
+    validator.kill().unwrap();
+    std::fs::remove_file(validator.get_data_directory().join("history.redb")).unwrap();
+    validator.start().unwrap();
+    extents.network.wait_for_readiness(0, "200 OK");
+    let response = extents.network.fetch_response(0, &format!("/v1/challenges/{challenge}/extent"));
+    proofledger_expected_failure::expect_failure("lacks the extent", || {
+        assert!(response.contains("200 OK"), "a ready validator lacks the extent: {response}");
+    });
+}
+
+#[test]
 fn damaged_extent_is_slashed_and_its_verdict_names_it() {
     let extents = ExtentNetwork::start(&[3_000_000], |parameters| {
         // One sample rarely meets the damage.

@@ -71,6 +71,56 @@ fn archive_of_an_abandoned_history_is_neither_extended_nor_imported() {
 }
 
 #[test]
+fn archive_starts_after_a_lost_range_and_a_late_validator_returns_that_range() {
+    let mut network = start_network();
+    network.collect_slashes(0);
+    let expected = fetch_first_slashes(&network, 0);
+    wait_until(|| fetch_first_slashes(&network, 3) == expected);
+    network.devnet.get_validator(ValidatorId(3)).kill().unwrap();
+    let index = network.directory.query_json("certificate")["checkpoint"]["index"].as_u64();
+    let first_index = index.unwrap() + 12;
+    wait_until(|| {
+        network.directory.try_command(&format!("certificate --checkpoint {first_index}")).is_ok()
+    });
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    for validator in &mut network.devnet.validators_mut()[..3] {
+        std::fs::remove_file(validator.get_data_directory().join("history.redb")).unwrap();
+        // A start creates an empty history.
+        validator.start().unwrap();
+        wait_until(|| validator.get_data_directory().join("history.checksums").exists());
+        wait_until(|| validator.get_data_directory().join("history.redb").exists());
+        validator.kill().unwrap();
+    }
+    let configs = String::from_iter((0..3).map(|index| format!(" validator-{index}/node.toml")));
+    let command = format!("recover --abandon-checkpoint 1000000 --config{configs}");
+    let report = network.directory.try_command(&command).unwrap_err();
+    let (_, base) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+    network.directory.run_command(&format!("{command} --checkpoint {base}"));
+    network.devnet.validators_mut()[..3].iter_mut().for_each(|it| it.start().unwrap());
+
+    let export = format!("history export --output archive --first-checkpoint {}", base.trim());
+    wait_until(|| network.directory.try_command("market end-grace").is_ok());
+    network.directory.assert_error("history export --output archive", "--first-checkpoint");
+    network.directory.run_command(&export);
+    network.directory.run_command("history export --output archive");
+    let report = network.directory.build_command("history verify archive").output().unwrap().stderr;
+    assert_contains(
+        &String::from_utf8(report).unwrap(),
+        &format!("checkpoints {} to", base.trim()),
+    );
+    network
+        .directory
+        .assert_error("history export --output archive --first-checkpoint 1", "starts at");
+
+    assert_ne!(fetch_first_slashes(&network, 0), expected);
+    let mut late = network.directory.spawn_command("node --config validator-3/node.toml");
+    late.wait_for_output("moved the data of an abandoned history");
+    for validator in [0, 3] {
+        wait_until(|| fetch_first_slashes(&network, validator) == expected);
+    }
+}
+
+#[test]
 fn export_stores_no_altered_record() {
     let network = start_network();
     network.collect_slashes(0);

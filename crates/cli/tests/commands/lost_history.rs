@@ -1,5 +1,6 @@
 //! What clients remember of a history that `recover` has abandoned.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Digest, Period, ProofScheme, ValidatorId};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -168,6 +169,21 @@ fn lost_release_causes_no_slash_however_late_the_market_repeats_it() {
     let slots = slashes.iter().filter(|slash| slash.0 == period).map(|&(_, slot, _)| slot);
     assert_eq!(Vec::from_iter(slots), [1, 2, 3, 4, 5]);
     assert!(!slashes.contains(&(period + 1, 0, 0)), "{slashes:?}");
+}
+
+/// The market's journal still holds the signed release.
+#[test]
+fn known_issue_grace_ends_although_a_lost_release_was_not_repeated() {
+    let mut network = Network::start_with_backup();
+    network.directory.run_command("market release --slot 0");
+    network.wait_for_deadline(network.get_ledger_field("period") as Period);
+    network.roll_back_all();
+    network.recover_stopped("");
+    let has_ended = network.directory.try_command("market end-grace").is_ok();
+    let slot = network.directory.query_json("slot 0");
+    expect_failure("is owed again", || {
+        assert!(!has_ended || slot["next_provider"] != 0, "the slot is owed again");
+    });
 }
 
 #[test]

@@ -274,3 +274,33 @@ fn validator_that_started_on_an_empty_directory_cannot_be_initialized_again() {
     network.directory.run_command(&format!("init {config_option}"));
     assert!(!data_directory.join("identity").exists());
 }
+
+#[test]
+fn new_key_under_the_name_of_a_used_one_is_initialized_once() {
+    let mut network = Network::start(ProofScheme::Token);
+    let directory = network.directory.get_path("validator-0");
+    let find_record = |extension: &str| {
+        let mut paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.extension() == Some(extension.as_ref()))
+    };
+    wait_until(|| find_record("period").is_some());
+    network.kill_all();
+    let (key_file, option) = (directory.join("validator.key"), network.get_config_option(0));
+    let old_key = std::fs::read(&key_file).unwrap();
+    let is_initialized = || {
+        _ = std::fs::remove_dir_all(directory.join("data"));
+        network.directory.run_command(&format!("init {option}"));
+        directory.join("data/identity").exists()
+    };
+    // An earlier release leaves an empty marker.
+    for has_empty_marker in [false, true] {
+        if has_empty_marker {
+            std::fs::write(find_record("initialized").unwrap(), "").unwrap();
+        }
+        std::fs::remove_file(&key_file).unwrap();
+        network.directory.run_command("keygen validator-0/validator.key");
+        assert_eq!([is_initialized(), is_initialized()], [true, false]);
+    }
+    std::fs::write(&key_file, old_key).unwrap();
+    assert!(!is_initialized());
+}

@@ -1,6 +1,7 @@
 //! Upgrades of the binary and of the protocol version.
 
 mod earlier_releases;
+mod random_restarts;
 mod rolling;
 pub mod stored_network;
 mod version_5;

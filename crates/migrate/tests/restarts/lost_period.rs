@@ -21,7 +21,7 @@ fn build_checkpoint(period: Period) -> Checkpoint {
 
 impl Cluster {
     /// Returns a stopped cluster in period 1, in which the release of the unproved slot 0 is pending.
-    fn stop_after_release() -> Self {
+    pub fn stop_after_release() -> Self {
         let mut cluster = start_cluster();
         cluster.run_until(|cluster| cluster.get_ledger_status(0).commit_round > 110);
         let release = MarketOperation::ReleaseSlot { slot: SlotId(0) };

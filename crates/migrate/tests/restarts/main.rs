@@ -6,6 +6,7 @@ mod durable_cluster;
 mod earlier_versions;
 mod files;
 mod harness;
+mod known_issues;
 mod lost_period;
 mod migration;
 mod recovery;

@@ -73,13 +73,13 @@ fn published_private_address_is_not_dialed() {
         let mut network = Network::start_pair(|_| {});
         let mut entry = build_entry(1, 1, None);
         entry.addresses.peer_address = format!("{host}:{}", network.addresses[1].port());
-        entry.addresses.must_be_public = true;
+        entry.addresses.peer_must_be_public = true;
         network.transports[0].set_peers(vec![entry.clone()]);
         let started_at = std::time::Instant::now();
         network.wait_until(|_| started_at.elapsed().as_secs() >= 1);
         assert_eq!(network.transports[0].take_sent_bytes(), 0, "{host}");
 
-        entry.addresses.must_be_public = false;
+        entry.addresses.peer_must_be_public = false;
         network.transports[0].set_peers(vec![entry]);
         network.wait_for_pair();
     }

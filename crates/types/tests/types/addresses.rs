@@ -20,6 +20,7 @@ pub fn sign_record(chain: &Chain, validator: u16, sequence: u64, host: &str) -> 
 fn build_chain_with_url(api_url: &str) -> Chain {
     let mut genesis = build_chain(5).genesis().clone();
     genesis.validators[VALIDATOR.to_usize()].api_url = api_url.into();
+    genesis.validators[VALIDATOR.to_usize()].peer_address = "first.example:710".into();
     Chain::new(genesis).unwrap()
 }
 
@@ -62,6 +63,39 @@ fn later_change_of_the_file_or_the_record_applies_also_after_a_restart() {
     chain.add_address_record(&sign_record(&chain, 1, 11, "third.example"));
     assert_eq!(get_url(&chain), "https://third.example");
     assert!(chain.reload_addresses(&build_chain(4)).is_err());
+}
+
+#[test]
+fn known_issue_new_process_ignores_an_edit_that_follows_a_record_in_the_file() {
+    let chain = build_chain_with_url("https://first.example");
+    chain.add_address_record(&sign_record(&chain, 1, 10, "second.example"));
+    let mut genesis = chain.export_genesis();
+    genesis.validators[VALIDATOR.to_usize()].api_url = "https://edited.example".into();
+    let api_url = Chain::new(genesis).unwrap().get_addresses(VALIDATOR).api_url;
+    proofledger_expected_failure::expect_failure("the edit is ignored", || {
+        assert_eq!(api_url, "https://edited.example", "the edit is ignored");
+    });
+}
+
+/// A name of genesis can resolve to a private address.
+#[test]
+fn record_restricts_only_the_address_that_it_changes() {
+    for changes_peer in [false, true] {
+        let chain = build_chain_with_url("https://first.example");
+        let Addresses { mut peer_address, mut api_url, .. } = chain.get_addresses(VALIDATOR);
+        *if changes_peer { &mut peer_address } else { &mut api_url } += "0";
+        let key = derive_keys(1).transport_seed.to_signing_key();
+        chain.add_address_record(&AddressRecord::sign(
+            chain.identity(),
+            &key,
+            1,
+            peer_address,
+            api_url,
+        ));
+        let addresses = chain.get_addresses(VALIDATOR);
+        assert_eq!(addresses.peer_must_be_public, changes_peer);
+        assert_eq!(addresses.must_be_public, !changes_peer);
+    }
 }
 
 #[test]

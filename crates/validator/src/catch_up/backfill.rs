@@ -24,7 +24,7 @@ use proofledger_types::{
 use tracing::info;
 
 use self::prefetch::Prefetched;
-use self::probe::Probe;
+use self::probe::{Probe, is_provable};
 use self::search::Search;
 use super::customers::CustomerFetch;
 use super::{BlobRequest, decode_items, measure_blob};
@@ -336,8 +336,11 @@ impl Backfill {
         match self.is_awaited(blob).then_some(blob) {
             Some(BlobId::Checkpoints { start, .. }) if self.probe.get_index().is_some() => {
                 let entries: Vec<(Checkpoint, Option<Certificate>)> = decode_items(&bytes, 1)?;
-                let digest = entries[0].0.compute_digest();
-                if self.probe.add_answer(committee, peer, digest) {
+                let (checkpoint, certificate) = &entries[0];
+                let digest = checkpoint.compute_digest();
+                let is_certified = checkpoint.index == start
+                    && certificate.as_ref().is_some_and(|it| is_provable(chain, checkpoint, it));
+                if self.probe.add_answer(committee, peer, digest) || is_certified {
                     self.split_gap(start, digest);
                 }
                 Some(())

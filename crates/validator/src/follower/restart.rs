@@ -170,7 +170,8 @@ impl Follower {
         let is_appended = first.next_epoch.index > chain.latest_epoch().index();
         let keeps_data = match votes.applied {
             Some(_) if !self.is_superseded() => {
-                unknown.len() == 1 && votes.is_applied(first.certified.checkpoint.compute_digest())
+                generation == get_generation(first)
+                    && votes.is_applied(first.certified.checkpoint.compute_digest())
             }
             _ => !self.holds_data() || generation == self.get_own_generation(),
         };

@@ -404,6 +404,17 @@ fn range_that_no_peer_holds_does_not_block_the_backfill_of_older_records() {
 }
 
 #[test]
+fn older_records_that_one_peer_holds_are_backfilled_below_a_lost_range() {
+    let mut cluster = start_cluster_with_lost_range();
+    for index in 1..4 {
+        cluster.stop_validator(index);
+        std::fs::remove_file(cluster.get_directory(index).join("history.redb")).unwrap();
+    }
+    (1..4).for_each(|index| cluster.start_validator(index));
+    cluster.run_until(|cluster| (1..=20).all(|index| cluster.has_record(3, index)));
+}
+
+#[test]
 fn one_peer_cannot_invent_the_checkpoint_below_a_lost_range() {
     let mut cluster = start_cluster_with_lost_range();
     cluster.restart_with_empty_disk(3);

@@ -420,3 +420,23 @@ fn deadline_waits_for_the_next_status_poll_after_a_recovery() {
     cluster.run_with_timeout(2, |_| false);
     assert_eq!(cluster.get_validator(3).slashes, []);
 }
+
+/// A genesis file or the search over HTTP gives all handovers at once.
+#[test]
+fn late_validator_keeps_its_applied_manifest_beside_a_later_handover() {
+    let mut cluster = start_cluster(4);
+    cluster.schedule_upgrade();
+    cluster.stop_all_validators();
+    let bundle = cluster.prepare_recovery(&[0, 1, 2, 3], 1);
+    cluster.apply_bundle(&bundle, [3]);
+    cluster.stop_validator(3);
+    cluster.apply_bundle(&bundle, 0..3);
+    cluster
+        .run_until(|cluster| cluster.get_validator(0).sequencer.epoch().index() == EpochIndex(2));
+    let handovers = cluster.get_validator(0).storage.read_handovers().unwrap();
+    cluster.stop_validator(0);
+    cluster.start_validator(3);
+    let now = cluster.now;
+    cluster.get_validator(3).sequencer.add_handovers(now, &handovers);
+    cluster.run_until_resumed(&bundle, 1..4);
+}

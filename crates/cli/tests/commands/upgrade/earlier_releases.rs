@@ -26,7 +26,7 @@ impl StoredNetwork {
     }
 
     /// Runs the steps of docs/guides/upgrading.md. The validators must be stopped.
-    fn migrate(&self) {
+    pub fn migrate(&self) {
         let (directory, files) = (&self.directory, self.read_data_files());
         for index in 0..4 {
             let config = format!("--config validator-{index}/node.toml");

@@ -1,12 +1,15 @@
 //! Searches a gap of the history for a checkpoint below a range that no peer holds.
 //!
-//! A certificate would not do, because one of an abandoned history is valid too. The checkpoint is
-//! trusted once peers with more than 1/3 of stake have sent it, because one of them is honest.
+//! The checkpoint is trusted once peers with more than 1/3 of stake have sent it, because one of them is
+//! honest, or if it [`is_provable`].
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use proofledger_types::{CheckpointIndex, Committee, Digest, ValidatorIndex};
+use proofledger_types::{
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Committee, Digest,
+    ValidatorIndex,
+};
 
 use crate::HistoryGap;
 
@@ -74,6 +77,21 @@ impl Probe {
         self.target = None;
         self.digests.clear();
     }
+}
+
+/// Returns whether `certificate` shows that `checkpoint` is of the history of `chain`. One of an abandoned
+/// history is valid too, and before protocol version 5 a checkpoint does not name its history.
+pub(super) fn is_provable(
+    chain: &Chain,
+    checkpoint: &Checkpoint,
+    certificate: &Certificate,
+) -> bool {
+    let (checkpoint, certificate) = (checkpoint.clone(), certificate.clone());
+    let is_known = |identity| chain.find_epoch(&identity).is_some();
+    checkpoint.get_stated_identity().is_some_and(is_known)
+        && CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
+            .verify(chain)
+            .is_ok()
 }
 
 /// Returns the checkpoint that a pass over `gap` requests after `probe_count` others.
