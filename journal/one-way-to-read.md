@@ -18,7 +18,7 @@ Otherwise it fails. The rule has two strengths, which share `Endpoint::fetch_gen
 | Strength | Asks | Argument | Age of an answer |
 | --- | --- | --- | --- |
 | `Connection`: a read barrier | A quorum, and then over 1/3 | The quorum shares an honest validator with the one that voted for any restart, and with the one behind any commit | None, and no clock is used |
-| `Client::fetch_agreed`: unmarked answers | Over 1/3 | One of them is honest, and a ready validator has a connected quorum in its own generation | At most the 1.5 s in which a validator notices a stall |
+| `Client::fetch_agreed`: unmarked answers | Over 1/3 | One of them is honest, and a ready validator has a connected quorum in its own generation | The 1.5 to 2 s in which a validator notices a stall or a lag |
 
 The second exists because the barrier costs a connection to every validator and three rounds, which a daemon cannot pay for each download.
 

@@ -186,6 +186,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Slow disks at all validators slash honest providers](provider/slow-disks-throttle-sessions.md)
 - [A mount with a high latency was slashed beside a fast disk](provider/slow-mount-keeps-few-workers.md)
 - [The daemon served a replaced key, and exited with its current one](provider/stale-account-is-trusted.md)
+- [`provider status` failed for good after a lost range of the history](provider/status-fails-after-a-lost-range.md)
 - [A restart deleted the tree of an accepted offer](provider/tree-of-accepted-offer-deleted.md)
 - [Two files with one salt replaced each other's tree](provider/trees-share-a-salt.md)
 - [Acceptances without collateral blocked the offers, and were sent after their files were gone](provider/undecided-acceptance-blocks-offers.md)

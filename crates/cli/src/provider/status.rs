@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use proofledger_client::Client;
+use proofledger_client::{Client, ClientError};
 use proofledger_provider::{
     Funds, ProviderNeeds, SlashHistory, describe_collateral_risk, describe_unsupported_version,
     format_slots, is_challenge_at_risk,
@@ -55,7 +55,8 @@ struct StatusReport<'a> {
     account: Account,
     /// No certificate covers its debt and its pending deposit.
     balances: ProviderAccount,
-    history: SlashHistory,
+    /// Absent if the validators lack a part of the history.
+    history: Option<SlashHistory>,
     /// The refunds that match a slash of the provider.
     refunds: Vec<Refund>,
     offers: Vec<ExplainedOffer>,
@@ -88,18 +89,18 @@ impl StatusArguments {
         };
         let fetch_balances = async |client: Client| Ok(client.get_provider(provider).await?);
         let balances = connection.fetch_confirmed_by(is_equal, fetch_balances).await?;
-        let is_equal = |first: &SlashHistory, second: &SlashHistory| {
-            (first.slash_count, first.slashed_amount, first.last_slash, &first.evicted_slots)
-                == (
-                    second.slash_count,
-                    second.slashed_amount,
-                    second.last_slash,
-                    &second.evicted_slots,
-                )
+        let summarize = |history: &Option<SlashHistory>| {
+            let history = history.as_ref()?;
+            let evicted_slots = history.evicted_slots.clone();
+            Some((history.slash_count, history.slashed_amount, history.last_slash, evicted_slots))
         };
-        let fetch_slashes = async |client: Client| fetch_history(&client, &account).await;
+        let is_equal = |first: &_, second: &_| summarize(first) == summarize(second);
+        let fetch_slashes = async |client: Client| match fetch_history(&client, &account).await {
+            Err(error) if is_history_incomplete(&error) => Ok(None),
+            result => result.map(Some),
+        };
         let history = connection.fetch_confirmed_by(is_equal, fetch_slashes).await?;
-        let refunds = match history.slash_count {
+        let refunds = match history.as_ref().map_or(0, |history| history.slash_count) {
             0 => Vec::new(),
             _ => fetch_matching_refunds(&connection, provider).await?,
         };
@@ -135,6 +136,10 @@ impl StatusArguments {
             print_fields(&report.list_fields())
         }
     }
+}
+
+fn is_history_incomplete(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ClientError::Api { code, .. }) if code == "history_incomplete")
 }
 
 async fn fetch_history(
@@ -183,6 +188,7 @@ impl StatusReport<'_> {
         let deadline_round = checkpoint.get_deadline_round(self.parameters);
         let time_left = self.compute_time_left(deadline_round).unwrap_or_default();
         let (confirmed_count, due_count) = self.count_proofs();
+        let history = history.as_ref();
         json!({
             "provider": status.provider,
             "stale_reason": self.stale_reason,
@@ -193,12 +199,12 @@ impl StatusReport<'_> {
             "is_collateral_low": self.collateral_risk.is_some(),
             "offers": self.offers,
             "unsupported_version": checkpoint.find_unsupported_version().map(|found| found.get_version()),
-            "slash_count": history.slash_count,
-            "slashed_amount": history.slashed_amount,
-            "refund_count": self.refunds.len(),
-            "refunded_amount": self.sum_refunds(),
-            "last_slash": history.last_slash,
-            "evicted_slots": history.evicted_slots,
+            "slash_count": history.map(|it| it.slash_count),
+            "slashed_amount": history.map(|it| it.slashed_amount),
+            "refund_count": history.map(|_| self.refunds.len()),
+            "refunded_amount": history.map(|_| self.sum_refunds()),
+            "last_slash": history.and_then(|it| it.last_slash),
+            "evicted_slots": history.map(|it| &it.evicted_slots),
             "period": checkpoint.period,
             "owed_count": status.owed_count,
             "confirmed_count": confirmed_count,
@@ -218,7 +224,10 @@ impl StatusReport<'_> {
     }
 
     fn describe_slashes(&self) -> String {
-        let SlashHistory { slash_count, slashed_amount, last_slash, .. } = self.history;
+        let Some(SlashHistory { slash_count, slashed_amount, last_slash, .. }) = self.history
+        else {
+            return "unknown, like the evictions, because the validators lack a part of the history".into();
+        };
         let Some(Slash { slot, period, .. }) = last_slash else { return "none".into() };
         format!(
             "{slash_count}, which took {slashed_amount} of collateral; \
@@ -267,7 +276,7 @@ impl StatusReport<'_> {
         if let count @ 1.. = self.refunds.len() {
             fields.push(("refunds", format!("{count}, which gave back {}", self.sum_refunds())));
         }
-        if !history.evicted_slots.is_empty() {
+        if let Some(history) = history.as_ref().filter(|it| !it.evicted_slots.is_empty()) {
             fields.push(("evicted slots", format_slots(history.evicted_slots.iter())));
         }
         fields.extend(list_offer_fields(&self.offers));

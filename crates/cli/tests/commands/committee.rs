@@ -5,7 +5,9 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use proofledger_devnet::Control;
-use proofledger_types::{ProofScheme, ValidatorEntry, ValidatorId, ValidatorKeys, files};
+use proofledger_types::{
+    Obligation, ProofScheme, Receipt, SlotId, ValidatorEntry, ValidatorId, ValidatorKeys, files,
+};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -109,6 +111,14 @@ fn empty_directory_needs_only_the_original_genesis_after_a_replacement() {
     let directory = &network.directory;
     directory.run_command(&format!("explain --slot 0 --period {period} --output evidence.json"));
     directory.assert_output("verify evidence.json", "Valid");
+    let chain = files::read_chain(&directory.get_path("updated.json")).unwrap();
+    let (epoch, key) = (chain.latest_epoch(), network.seed.derive_validator_seed(CANDIDATE));
+    let obligations = vec![Obligation::Proof { slot: SlotId(0), period }];
+    let index = epoch.find_index(CANDIDATE).unwrap();
+    let receipt = Receipt::sign(epoch, index, &key.to_signing_key(), obligations);
+    files::write_json(&directory.get_path("receipt.json"), &receipt).unwrap();
+    directory
+        .run_command(&format!("explain --slot 0 --period {period} --wait --receipt receipt.json"));
     directory.assert_output("verify evidence.json --strict --genesis updated.json", "Valid");
     let mut evidence: Value = files::read_json(&directory.get_path("evidence.json")).unwrap();
     evidence.as_object_mut().unwrap().remove("handovers").unwrap();

@@ -22,7 +22,7 @@ use super::handler::Refusal;
 use super::replays::{Freshness, ReplayFilter};
 use crate::observer::OpenPeriod;
 
-/// A rotated key, or a former customer, keeps its access for at most this long, plus the 1.5 s in which
+/// A rotated key, or a former customer, keeps its access for at most this long, plus the 2 s in which
 /// a validator that is cut off does not yet mark its answers as stale.
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);

@@ -270,3 +270,19 @@ fn blocked_standard_error_does_not_stop_proofs() {
     assert_eq!(spawn_agent().stop_with_signal(Signal::CONT).code(), Some(1));
     assert!(agent.stop_with_signal(Signal::TERM).success());
 }
+
+#[test]
+fn status_reports_unknown_slashes_if_a_range_of_the_history_is_lost() {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 60);
+    network.collect_slashes(0);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| match request.path.starts_with("/v1/slashes?") {
+        true => (503, br#"{"code": "history_incomplete", "message": "lost"}"#.into()),
+        false => request.forward(),
+    });
+    let command = format!("{STATUS_COMMAND} --genesis proxied.json");
+    let status = network.directory.query_json(&command);
+    assert_eq!(json!([status["slash_count"], status["owed_count"]]), json!([null, 3]));
+    network.directory.assert_output(&command, "unknown, like the evictions");
+}

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::*;
 use crate::harness::assert_contains;
+use crate::rewriting_proxy::{RewritingProxy, omit_items};
 
 const SIZES: [usize; 6] = [0, 1, EXTENT, EXTENT + 1, 200_000, 5_000_001];
 
@@ -238,7 +239,11 @@ fn new_provider_fetches_a_moved_slot_and_accepts_it() {
         fetch.replace("provider 1 --key provider-1", "provider 0 --key provider-0");
     directory
         .assert_error(&format!("{other_provider} permission.json"), "is for provider 1, not 0");
-    assert_contains(&directory.run_command(&format!("{fetch} permission.json")), "retrieved");
+    // The first choice denies the offer.
+    let proxy = RewritingProxy::start(&market.network, &[0]);
+    proxy.set_rewrite(omit_items);
+    let command = format!("{fetch} permission.json --validator 0 --genesis proxied.json");
+    assert_contains(&directory.run_command(&command), "retrieved");
     assert_eq!(
         fs::read_dir(directory.get_path("slots-1"))
             .unwrap()
