@@ -22,12 +22,21 @@ pub(crate) struct EvaluationPriority {
 impl EvaluationPriority {
     /// Creates as many background threads as the global pool has.
     pub fn new() -> Result<Self, ThreadPoolBuildError> {
+        Self::with_nice_call(rustix::process::nice)
+    }
+
+    fn with_nice_call(
+        nice: fn(i32) -> rustix::io::Result<i32>,
+    ) -> Result<Self, ThreadPoolBuildError> {
         let background_pool = ThreadPoolBuilder::new()
             .num_threads(rayon::current_num_threads())
             .thread_name(|_| "background".into())
             // Linux applies a nice value to the calling thread alone.
-            .start_handler(|_| {
-                rustix::process::nice(NICE_INCREMENT).expect("any thread may lower its priority");
+            .start_handler(move |thread_index| {
+                // A seccomp filter can deny it, which costs only the latency of receipts.
+                if let (Err(error), 0) = (nice(NICE_INCREMENT), thread_index) {
+                    tracing::warn!(%error, "cannot lower the priority of evaluation");
+                }
             })
             .build()?;
         Ok(Self { background_pool, normal_until: Instant::now() })
@@ -66,4 +75,12 @@ fn late_input_restores_the_normal_priority_for_a_while() {
     assert_eq!(priority.run_input(queued_at, read_nice_value), read_nice_value());
     let expired_at = Instant::now() + NORMAL_PRIORITY_DURATION;
     assert_eq!(priority.run_input(expired_at, read_nice_value), background_value);
+}
+
+#[test]
+fn evaluation_keeps_the_normal_priority_if_the_nice_call_is_denied() {
+    let read_nice_value = || rustix::process::nice(0).unwrap();
+    let deny_call = |_| Err(rustix::io::Errno::PERM);
+    let mut priority = EvaluationPriority::with_nice_call(deny_call).unwrap();
+    assert_eq!(priority.run_input(Instant::now(), read_nice_value), read_nice_value());
 }

@@ -60,7 +60,9 @@ pub(crate) fn run<E: Extension>(
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     // Each provider may hold a connection.
     let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     rayon::ThreadPoolBuilder::new()
         .num_threads(config.verifier_thread_count.get())
         .thread_name(|_| "verifier".into())
