@@ -117,6 +117,11 @@ async fn wait_for_checkpoint(
         })
     });
     tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await.with_context(|| {
+        if let Some(error) = monitor.get_status_error(validator) {
+            return format!(
+                "it is not ready at checkpoint {index}; its status request fails: {error}"
+            );
+        }
         let status = monitor
             .get_status(validator, since)
             .map(|status| (status.certified_checkpoint_index, status.consensus));

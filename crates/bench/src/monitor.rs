@@ -41,6 +41,8 @@ pub(crate) struct Monitor {
 struct PolledState {
     /// Each status is stored with the time of its request.
     statuses: BTreeMap<ValidatorId, (Instant, NodeStatus)>,
+    /// Of each validator whose last status request has failed.
+    status_errors: BTreeMap<ValidatorId, String>,
     head: Option<NodeStatus>,
     /// The last head of each period.
     periods: BTreeMap<Period, LedgerStatus>,
@@ -152,6 +154,10 @@ impl Monitor {
         self.state.lock().periods.get(&period).map(|ledger| ledger.period_seed)
     }
 
+    pub fn get_status_error(&self, validator: ValidatorId) -> Option<String> {
+        self.state.lock().status_errors.get(&validator).cloned()
+    }
+
     /// Returns how far the deadline of `period` is known to have moved.
     pub fn get_postponed_rounds(&self, period: Period) -> u64 {
         let state = self.state.lock();
@@ -172,8 +178,17 @@ impl Monitor {
         loop {
             timer.tick().await;
             let requested_at = Instant::now();
-            let Ok(status) = client.get_status().await else { continue };
+            let result = client.get_status().await;
             let mut state = self.state.lock();
+            let status = match result {
+                Ok(status) => status,
+                Err(error) => {
+                    let message = format!("{:#}", anyhow::Error::from(error));
+                    state.status_errors.insert(validator, message);
+                    continue;
+                }
+            };
+            state.status_errors.remove(&validator);
             if self.faults.is_honest(validator) {
                 let head = state.head.as_ref().unwrap_or(&status);
                 if let Err(error) = check_same_network(client.chain().id(), head, &status) {

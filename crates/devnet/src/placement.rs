@@ -50,6 +50,8 @@ impl PortReservation {
 impl HostLayout {
     /// Writes the address of every validator into `genesis`.
     pub fn write_addresses(&self, genesis: &mut Genesis) -> Result<()> {
+        // Successors publish these hosts too, and a name does not show that its network is private.
+        genesis.allow_private_addresses = true;
         for (index, entry) in genesis.validators.iter_mut().enumerate() {
             set_addresses(entry, &self.hosts[index % self.hosts.len()], self.get_ports(index)?);
         }
@@ -100,4 +102,15 @@ pub(crate) fn reserve_ports(index: usize, ip: IpAddr, ports: [u16; 2]) -> Result
 fn set_addresses(entry: &mut ValidatorEntry, host: &str, [peer_port, api_port]: [u16; 2]) {
     entry.peer_address = format!("{host}:{peer_port}");
     entry.api_url = format!("http://{host}:{api_port}");
+}
+
+#[test]
+fn published_addresses_may_be_private_if_the_hosts_are_names() {
+    use proofledger_types::{Chain, Stake, testnet::TestnetSeed};
+
+    let registry = TestnetSeed(0).build_registry(1, 1, []);
+    let mut genesis = TestnetSeed(0).build_genesis(Default::default(), &[Stake(1); 4], &registry);
+    let layout = HostLayout { hosts: vec!["machine0".into()], base_port: 7000 };
+    layout.write_addresses(&mut genesis).unwrap();
+    assert!(Chain::new(genesis).unwrap().address_book().allows_private_addresses());
 }
