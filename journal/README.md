@@ -20,7 +20,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | CPU | [where the time of the main job goes](time-breakdown.md), [100 machines with the new flow control](hundred-machines.md), [0.4.0 and version 5 on the scale model](scale-model-comparison.md) and [its faults with separate clients](faults-on-the-scale-model.md), [figures of earlier releases](earlier-figures.md), [100 validators on 32 cores](cpu-budget.md) and [in version 3](one-machine.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [ten times the load](tenfold.md), [what limits it](cost-per-byte.md), [its tail](tenfold-tail.md), [per submission](submission-cost.md), [signature attestations](signature-attestations.md), also [of key proofs](key-proof-attestations.md), [slowed clocks](slowed-clocks.md), [long runs, 250 validators and a grown market](long-and-large-runs.md), [half-aggregation](half-aggregation.md) |
 | Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md) and [its delay](ranking-delay.md), [invalid payloads](invalid-payloads.md), [the shared floor](shared-floor.md), [the equivocation budget](equivocation-budget.md), [a revealed history](revealed-history.md), [credit for referenced bytes](reference-credit.md)† |
 | Challenges | [shared openings](shared-openings.md), [extent challenges](extent-challenges.md), [direct downloads](direct-downloads.md), [their independent test](review-retrieval.md) |
-| Periods | [one pause rule](pause-rule.md) and [its independent test](review-pause.md), [evidence of an outage](outage-evidence.md) and [its independent test](review-outage-evidence.md), [witnessed outages](witnessed-outages.md), [shedding only the excess](challenge-budget.md), [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [draining an overload](overload-drain.md) and [its measurements](overload-measurements.md), [its first seconds](overload-onset.md), [a partition's backlog](partition-backlog.md), [the seed chain](seed-chain.md) |
+| Periods | [one pause rule](pause-rule.md) and [its independent test](review-pause.md), [evidence of an outage](outage-evidence.md) and [its independent test](review-outage-evidence.md), [witnessed outages](witnessed-outages.md), [inherited outages](inherited-outages.md), [shedding only the excess](challenge-budget.md), [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [draining an overload](overload-drain.md) and [its measurements](overload-measurements.md), [its first seconds](overload-onset.md), [a partition's backlog](partition-backlog.md), [the seed chain](seed-chain.md) |
 | Peers | [budgets](peer-budget.md), [slow links](slow-links.md), [validators that return](returning-validators.md), [starved catch-up](catch-up-starvation.md), [a livelock of sweeps](sweep-livelock.md), [a review of fetches](fetch-review.md), [conflicting histories](conflicting-histories.md), [snapshot pins](snapshot-pins.md), [recovery without a timeout](recovery-without-timeout.md), [the handover between epochs](epoch-handover.md) |
 | Market | [records for billing](records.md), [a review of a market's life](review-market-life.md), [key rotation and the authority](key-rotation.md), [exits and maintenance](provider-exit.md), [offers](offers.md), [collateral](collateral.md), [the identity of a deposit](deposit-identity.md), [what decides a result](market-results.md), [a review of deposits and the daemon](review-market-and-daemon.md) |
 | Disk | [block log](block-log.md), [segmented snapshots](segmented-snapshots.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [fetching fragments](fragment-fetching.md), [a pipelined backfill](backfill-pipeline.md), [a damaged history](history-damage.md), [an archive](history-archive.md) |

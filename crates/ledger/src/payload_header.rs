@@ -34,7 +34,9 @@ pub struct PayloadHeader {
 }
 
 /// Whether a block's author asks that deadlines stop, and why.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub enum PauseRequest {
     #[default]
     None,

@@ -10,6 +10,7 @@ mod epoch_core;
 mod evaluation;
 mod fork_check;
 mod membership;
+mod outage_reports;
 mod peers;
 mod restart;
 mod starvation;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event, Message};
-use proofledger_ledger::split_payload;
+use proofledger_ledger::{PauseRequest, split_payload};
 use proofledger_types::{
     Chain, CheckpointIndex, CommitIndex, CommitteeProposal, Digest, Epoch, EquivocationEvidence,
     Fragment, ProtocolConfig, PublicKey, Round, SigningKey, ValidatorId, ValidatorIndex, Vote,
@@ -59,6 +60,8 @@ pub(crate) struct Follower {
     core: EpochCore,
     evaluation: EvaluationBacklog,
     deadline_clock: DeadlineClock,
+    /// The leader round of the commit that closed the previous epoch, and the outage that it reported.
+    closing_outage: (Round, PauseRequest),
     log: LogBacklog,
     /// The memory of the records that await the archive.
     archive_bytes: usize,
@@ -127,6 +130,7 @@ impl Follower {
             core,
             evaluation: EvaluationBacklog::new(leader_round),
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
+            closing_outage: Default::default(),
             log: LogBacklog::default(),
             archive_bytes: 0,
             snapshot_sync_number: 0,

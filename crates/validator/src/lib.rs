@@ -48,7 +48,7 @@ pub use evaluator::{
 pub use follower::extract_votes;
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
-pub use outage_detector::{ApiObservation, OutageHistory, ProbeScope};
+pub use outage_detector::{ApiObservation, Coverage, OutageHistory, ProbeScope};
 pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
 pub use proofledger_ledger::{Segment, SegmentRef, SnapshotBytes};

@@ -6,6 +6,8 @@
 //!
 //! Everything expires by rounds, as deadlines do. So slow rounds cause no pause by themselves.
 
+mod coverage;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,12 +17,11 @@ use proofledger_types::api::{HEARTBEAT_TIMEOUT_ROUNDS, HeartbeatStatus};
 use proofledger_types::{ProtocolConfig, ProviderId, Round};
 use tracing::{info, warn};
 
+pub use self::coverage::Coverage;
+pub(crate) use self::coverage::{ChainPause, DISCOVERY_ROUNDS};
+
 /// The least rounds between two writes of the history, which a provider can change at will.
 const SAVE_INTERVAL_ROUNDS: u64 = 10;
-
-/// The rounds after its start in which a validator without a history takes over an outage. The
-/// others detect one that began before that start within two timeouts.
-const ADOPTION_ROUNDS: u64 = 3 * HEARTBEAT_TIMEOUT_ROUNDS;
 
 /// What the host has seen of new connections to the validators' APIs.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,6 +50,9 @@ pub struct OutageHistory {
     /// The sampled providers that have sent heartbeats, each with `is_stopping` of the last one.
     pub providers: BTreeMap<ProviderId, bool>,
     pub probe_scope: ProbeScope,
+    /// It is stored in a second record, which release 0.5.0 lacks.
+    #[borsh(skip)]
+    pub coverage: Coverage,
 }
 
 #[derive(Clone, Copy)]
@@ -69,14 +73,15 @@ pub(crate) struct OutageDetector {
     samples: Arc<HeartbeatSamples>,
     /// Only of the members of `samples`.
     heartbeats: BTreeMap<ProviderId, LastHeartbeat>,
+    coverage: Coverage,
+    /// The first round since which `coverage` has not been complete.
+    discovery_round: Option<Round>,
     probe_scope: ProbeScope,
     probe_success_round: Option<Round>,
     has_last_probe_failed: bool,
     refusal_round: Option<Round>,
     /// That of the first own block since the start.
     start_round: Option<Round>,
-    /// The start has restored a provider.
-    has_history: bool,
     status: HeartbeatStatus,
     /// Whether the outage in `status` is witnessed, so that its pause has no limit.
     is_witnessed: bool,
@@ -96,8 +101,8 @@ impl OutageDetector {
         let restore = |(&id, &is_stopping)| (id, LastHeartbeat { round: None, is_stopping });
         Self {
             heartbeats: history.providers.iter().map(restore).collect(),
+            coverage: history.coverage,
             probe_scope: history.probe_scope,
-            has_history: !history.providers.is_empty(),
             saved_history: history,
             ..Self::default()
         }
@@ -109,28 +114,6 @@ impl OutageDetector {
 
     pub fn is_witnessed(&self) -> bool {
         self.is_witnessed
-    }
-
-    /// Returns whether the validator has just joined or lost its disk, so that in `round` it may miss
-    /// nobody only because the outage began before its start.
-    pub fn lacks_history(&self, round: Round) -> bool {
-        let start_round = self.start_round.unwrap_or(round);
-        // At genesis, nobody knows more.
-        !self.has_history
-            && start_round > HEARTBEAT_TIMEOUT_ROUNDS
-            && round <= start_round + ADOPTION_ROUNDS
-    }
-
-    /// Takes the word of other validators for an outage, and continues as after a restart in it: each
-    /// sampled provider that has not been heard was running.
-    pub fn adopt_outage(&mut self, is_witnessed: bool) {
-        for &provider in self.samples.current.iter().chain(&self.samples.previous) {
-            let assumed = LastHeartbeat { round: None, is_stopping: false };
-            self.heartbeats.entry(provider).or_insert(assumed);
-        }
-        if is_witnessed {
-            self.probe_scope = ProbeScope::AllProviders;
-        }
     }
 
     pub fn set_samples(&mut self, samples: &Arc<HeartbeatSamples>) {
@@ -181,6 +164,9 @@ impl OutageDetector {
             round >= since.unwrap_or(start_round).max(witnessed_round) + max_rounds
         };
         self.heartbeats.retain(|_, heartbeat| !is_expired(heartbeat.round));
+        if self.coverage.is_inherited() && is_expired(self.discovery_round) {
+            self.coverage = Coverage::Complete(round);
+        }
         let is_limited =
             !config.has_witnessed_outages || self.probe_scope == ProbeScope::UnknownProviders;
         if is_limited && self.has_last_probe_failed && is_expired(self.probe_success_round) {
@@ -188,11 +174,19 @@ impl OutageDetector {
         }
     }
 
+    /// In an inherited outage, the other validators can attest that probes used to succeed.
+    fn get_probe_scope(&self) -> ProbeScope {
+        match self.coverage {
+            Coverage::Inherited { is_witnessed: true } => ProbeScope::AllProviders,
+            _ => self.probe_scope,
+        }
+    }
+
     /// Returns whether probes fail in `round`, while a provider that they speak for is silent.
     fn has_probe_evidence(&self, round: Round) -> bool {
         let sample_size = self.samples.current.len() as u32;
         // A stopped provider may have started again, so it is not known to be unaffected.
-        let unaffected_weight = match self.probe_scope {
+        let unaffected_weight = match self.get_probe_scope() {
             ProbeScope::UnknownProviders => self.find_max_weight(|_| true),
             ProbeScope::AllProviders => {
                 let [current, previous] = self.sum_weights(|it| it.is_served(round));
@@ -225,17 +219,24 @@ impl OutageDetector {
         // New members take time to be heard, and those that are cut off never are. Until most have been, the
         // previous sample stands for the market.
         let known_weights = self.sum_weights(|_| true);
-        let index = usize::from(2 * known_weights[0] <= known_weights[1]);
-        let lost_weight =
-            self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round))[index];
-        let running_weight = self.sum_weights(|it| !it.is_stopping)[index];
+        let lost_weights = self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round));
+        let running_weights = self.sum_weights(|it| !it.is_stopping);
         // Stopped providers witness nothing, but a small one must not become a majority beside them.
-        (2 * lost_weight > running_weight && 4 * lost_weight > known_weights[index])
-            .then_some("most sampled providers have become silent")
+        let is_majority_lost = |index: usize, unheard_weight: u32| {
+            let [known, lost, running] =
+                [known_weights, lost_weights, running_weights].map(|it| it[index] + unheard_weight);
+            2 * lost > running && 4 * lost > known
+        };
+        if is_majority_lost(usize::from(2 * known_weights[0] <= known_weights[1]), 0) {
+            return Some("most sampled providers have become silent");
+        }
+        (self.coverage.is_inherited() && is_majority_lost(0, sample_size - known_weights[0]))
+            .then_some("other validators reported an outage, and most sampled providers are silent")
     }
 
     /// Updates the status for the own block of `round`.
-    pub fn observe_round(&mut self, config: &ProtocolConfig, round: Round) {
+    pub fn observe_round(&mut self, config: &ProtocolConfig, round: Round, pause: ChainPause) {
+        self.coverage = self.coverage.advance_to(config, round, pause, &mut self.discovery_round);
         self.expire_silence(config, round);
         let weight = self.find_max_weight(|it| it.is_served(round));
         let expected_weight = self.find_max_weight(|it| !it.is_stopping);
@@ -243,7 +244,7 @@ impl OutageDetector {
         // Providers can cause the other evidence, and a firewall causes probes that never succeed.
         self.is_witnessed = config.has_witnessed_outages
             && evidence.is_some()
-            && self.probe_scope == ProbeScope::AllProviders
+            && self.get_probe_scope() == ProbeScope::AllProviders
             && self.has_probe_evidence(round);
         if self.is_witnessed {
             self.witnessed_round = round;
@@ -263,7 +264,8 @@ impl OutageDetector {
             return None;
         }
         let providers = self.heartbeats.iter().map(|(&id, it)| (id, it.is_stopping)).collect();
-        let history = OutageHistory { providers, probe_scope: self.probe_scope };
+        let history =
+            OutageHistory { providers, probe_scope: self.probe_scope, coverage: self.coverage };
         (history != self.saved_history).then(|| {
             self.next_save_round = round + SAVE_INTERVAL_ROUNDS;
             self.saved_history = history.clone();

@@ -180,21 +180,32 @@ fn used_bytes_include_the_data_of_an_abandoned_history() {
 
 #[test]
 fn outage_history_survives_a_restart_and_its_damage_prevents_no_start() {
-    use proofledger_validator::{OutageHistory, ProbeScope};
+    use proofledger_validator::{Coverage, OutageHistory, ProbeScope};
 
     let directory = DataDirectory::new();
     let read_history = || directory.open_storage().unwrap().0.read_outage_history().unwrap();
     assert_eq!(read_history(), OutageHistory::default());
     for provider_count in [128, 7] {
         let providers = (0..provider_count).map(|id| (proofledger_types::ProviderId(id), id == 1));
-        let history =
-            OutageHistory { providers: providers.collect(), probe_scope: ProbeScope::AllProviders };
+        let history = OutageHistory {
+            providers: providers.collect(),
+            probe_scope: ProbeScope::AllProviders,
+            coverage: Coverage::Inherited { is_witnessed: true },
+        };
         let command = LogCommand::SaveOutageHistory(history.clone());
         directory.open_storage().unwrap().1.execute([command, LogCommand::Sync]).unwrap();
         assert_eq!(read_history(), history);
     }
+    // The second record has 10 bytes, and the file of release 0.5.0 ends before it.
+    let (history, path) = (read_history(), directory.path().join("outage-history"));
+    let contents = fs::read(&path).unwrap();
+    let released_coverage = Coverage::Complete(proofledger_types::Round::MAX);
+    for (cut_bytes, coverage) in [(1, Coverage::Partial), (10, released_coverage)] {
+        fs::write(&path, &contents[..contents.len() - cut_bytes]).unwrap();
+        assert_eq!(read_history(), OutageHistory { coverage, ..history.clone() });
+    }
     for contents in [&[][..], &[7; 40]] {
-        fs::write(directory.path().join("outage-history"), contents).unwrap();
+        fs::write(&path, contents).unwrap();
         assert_eq!(read_history(), OutageHistory::default());
     }
 }

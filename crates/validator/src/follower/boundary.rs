@@ -199,6 +199,7 @@ impl Follower {
             return Err(Divergence { index, own_digest: None, certified_digest }.into());
         }
         let index = handover.next_epoch.index;
+        self.closing_outage = (state.leader_round(), self.find_reported_outage());
         let state = state.start_epoch(self.config.get_epoch(index)?);
         self.replace_core(now, index, state)?;
         self.effects.push_back(Effect::Log(LogCommand::StartEpoch(index)));

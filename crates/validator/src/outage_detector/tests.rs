@@ -1,5 +1,7 @@
 use std::ops::Range;
 
+use proofledger_expected_failure::expect_failure;
+use proofledger_ledger::PauseRequest;
 use proofledger_types::{LATEST_PROTOCOL_VERSION, ProtocolVersion};
 
 use super::ApiObservation::{ProbeFailed, ProbeSucceeded, ProviderRefused};
@@ -21,13 +23,15 @@ struct Fixture {
     /// The result of the probe in each round.
     probe: ApiObservation,
     version: ProtocolVersion,
+    pause: ChainPause,
 }
 
 impl Fixture {
     fn new(probe: ApiObservation) -> Self {
         let mut detector = OutageDetector::default();
         detector.set_samples(&build_samples(0..128, 0..128));
-        Self { detector, round: Round(0), probe, version: LATEST_PROTOCOL_VERSION }
+        let (version, pause) = (LATEST_PROTOCOL_VERSION, ChainPause::default());
+        Self { detector, round: Round(0), probe, version, pause }
     }
 
     /// Returns a healthy network in which `providers` have sent heartbeats.
@@ -47,7 +51,7 @@ impl Fixture {
                 self.detector.record_heartbeat(self.round, ProviderId(provider), false);
             }
             self.detector.record_observation(self.round, self.probe);
-            self.detector.observe_round(&config, self.round);
+            self.detector.observe_round(&config, self.round, self.pause);
             self.detector.take_unsaved_history(self.round);
             self.detector.status().is_outage
         };
@@ -61,7 +65,16 @@ impl Fixture {
     fn restart_with(&self, probe: ApiObservation) -> Self {
         let mut detector = OutageDetector::new(self.detector.saved_history.clone());
         detector.set_samples(&self.detector.samples);
-        Self { detector, round: self.round, probe, version: self.version }
+        Self { detector, probe, ..*self }
+    }
+
+    /// Returns a validator that starts without a history long after genesis.
+    fn join_late(probe: ApiObservation) -> Self {
+        Self { round: Round(10_000), ..Self::new(probe) }
+    }
+
+    fn set_pause(&mut self, request: PauseRequest, is_paused: bool) {
+        self.pause = ChainPause { request, is_paused };
     }
 }
 
@@ -141,7 +154,7 @@ fn firewall_between_validators_beside_an_absent_provider_pauses_only_once() {
 #[test]
 fn known_issue_firewall_since_genesis_pauses_a_network_with_one_absent_provider() {
     let paused_count = Fixture::new(ProbeFailed).run_rounds(0..127, 100);
-    proofledger_expected_failure::expect_failure("a healthy network is paused", || {
+    expect_failure("a healthy network is paused", || {
         assert_eq!(paused_count, 0, "a healthy network is paused");
     });
 }
@@ -149,7 +162,7 @@ fn known_issue_firewall_since_genesis_pauses_a_network_with_one_absent_provider(
 #[test]
 fn overdue_probe_is_no_failed_probe() {
     let mut fixture = Fixture::start_providers(0..0);
-    fixture.detector.observe_round(&ProtocolConfig::default(), fixture.round + 1000);
+    fixture.detector.observe_round(&ProtocolConfig::default(), fixture.round + 1000, fixture.pause);
     assert!(!fixture.detector.status().is_outage);
 }
 
@@ -347,24 +360,98 @@ fn history_is_saved_at_most_every_10_rounds() {
 }
 
 #[test]
-fn validator_without_a_history_continues_an_adopted_outage_until_half_have_returned() {
-    let mut fixture = Fixture { round: Round(1000), ..Fixture::new(ProbeSucceeded) };
-    assert_eq!(fixture.run_rounds(0..10, 100), 0);
-    assert!(fixture.detector.lacks_history(fixture.round));
-    fixture.detector.adopt_outage(false);
-    assert_eq!(fixture.run_rounds(0..10, 1000), 1000);
+fn new_validator_continues_a_reported_outage_until_half_of_the_sample_is_served() {
+    let mut fixture = Fixture::join_late(ProbeSucceeded);
+    assert_eq!(fixture.run_rounds(0..30, 100), 0);
+    fixture.set_pause(PauseRequest::Outage, true);
+    assert_eq!(fixture.run_rounds(0..30, 1000), 1000);
+    fixture.set_pause(PauseRequest::None, true);
+    let mut fixture = fixture.restart_with(ProbeSucceeded);
+    assert_eq!(fixture.run_rounds(0..63, 1000), 1000);
     assert_eq!(fixture.run_rounds(0..64, 10), 0);
-    assert!(!fixture.detector.lacks_history(fixture.round));
-    assert!(!fixture.restart_with(ProbeSucceeded).detector.lacks_history(fixture.round));
-    assert!(!Fixture::new(ProbeSucceeded).detector.lacks_history(Round(1)), "it is at genesis");
+}
+
+/// Byzantine validators could add their stake to its request.
+#[test]
+fn new_validator_requests_nothing_outside_the_pause_of_a_reported_outage() {
+    let mut fixture = Fixture::join_late(ProbeSucceeded);
+    fixture.set_pause(PauseRequest::None, true);
+    assert_eq!(fixture.run_rounds(0..0, 100), 0, "a saturation is no outage");
+    fixture.set_pause(PauseRequest::Outage, true);
+    assert_eq!(fixture.run_rounds(0..0, 100), 100);
+    fixture.set_pause(PauseRequest::None, false);
+    assert_eq!(fixture.run_rounds(0..0, 100), 0);
 }
 
 #[test]
-fn adopted_outage_is_witnessed_if_the_others_witness_it_and_the_own_probes_fail() {
-    for is_witnessed in [false, true] {
-        let mut fixture = Fixture { round: Round(1000), ..Fixture::new(ProbeFailed) };
-        fixture.detector.adopt_outage(is_witnessed);
-        assert_eq!(fixture.run_rounds(0..0, 100), 100);
-        assert_eq!(fixture.detector.is_witnessed(), is_witnessed);
+fn validator_that_knows_the_running_providers_inherits_no_outage() {
+    let mut joiner = Fixture::join_late(ProbeSucceeded);
+    joiner.run_rounds(0..10, DISCOVERY_ROUNDS as usize + 100_000);
+    let restarted = joiner.restart_with(ProbeSucceeded);
+    for mut fixture in [Fixture::start_providers(0..10), joiner, restarted] {
+        fixture.set_pause(PauseRequest::Outage, true);
+        assert_eq!(fixture.run_rounds(0..10, 100), 0);
     }
+}
+
+#[test]
+fn validator_that_was_absent_for_two_samples_inherits_an_outage() {
+    let mut fixture = Fixture::start_providers(0..128).restart_with(ProbeSucceeded);
+    fixture.round += 2 * 36_000;
+    fixture.detector.set_samples(&build_samples(256..384, 128..256));
+    fixture.set_pause(PauseRequest::Outage, true);
+    assert_eq!(fixture.run_rounds(0..0, 100), 100);
+}
+
+#[test]
+fn inherited_outage_has_a_limit_unless_it_is_witnessed() {
+    for (request, probe, expected_count) in [
+        (PauseRequest::Outage, ProbeSucceeded, EXPIRY_ROUNDS),
+        (PauseRequest::Outage, ProbeFailed, EXPIRY_ROUNDS),
+        (PauseRequest::WitnessedOutage, ProbeSucceeded, EXPIRY_ROUNDS),
+        (PauseRequest::WitnessedOutage, ProbeFailed, 100_000),
+    ] {
+        let mut fixture = Fixture::join_late(probe);
+        fixture.set_pause(request, true);
+        assert_eq!(fixture.run_rounds(0..0, 100_000), expected_count, "{request:?}, {probe:?}");
+        assert_eq!(fixture.detector.is_witnessed(), expected_count == 100_000);
+    }
+}
+
+/// The outage spares the probes and half of the running providers, or the probes and stopped providers with
+/// 3/4 of the weight. Behind a firewall that has always blocked the probes, it need not spare those.
+#[test]
+fn known_issue_outage_that_spares_half_of_the_providers_pauses_nothing() {
+    for (probe, running_count, spared_count) in
+        [(ProbeSucceeded, 128, 64), (ProbeSucceeded, 32, 0), (ProbeFailed, 128, 64)]
+    {
+        let mut fixture = Fixture::new(probe);
+        assert_eq!(fixture.run_rounds(0..128, 100), 0);
+        fixture.stop_providers(running_count..128);
+        let paused_count = fixture.run_rounds(0..spared_count, 100);
+        expect_failure("deadlines pass", || assert_ne!(paused_count, 0, "deadlines pass"));
+    }
+}
+
+/// Providers with just over half of the weight are killed, or 64 accounts fill the queue of handshakes.
+#[test]
+fn known_issue_dead_or_hostile_providers_pause_the_deadlines_of_all_others() {
+    for (probe, served_count) in [(ProbeSucceeded, 63), (ProviderRefused, 128)] {
+        let mut fixture = Fixture::start_providers(0..128);
+        fixture.probe = probe;
+        let paused_count = fixture.run_rounds(0..served_count, 100);
+        expect_failure("served providers are paused", || {
+            assert_eq!(paused_count, 0, "served providers are paused");
+        });
+    }
+}
+
+/// Providers with most of the weight have never run, and the outage of all others has ended.
+#[test]
+fn known_issue_new_validator_prolongs_a_pause_for_providers_that_never_ran() {
+    let mut fixture = Fixture::join_late(ProbeSucceeded);
+    fixture.set_pause(PauseRequest::Outage, true);
+    assert_eq!(fixture.run_rounds(0..0, 100), 100);
+    let paused_count = fixture.run_rounds(0..63, 100);
+    expect_failure("the pause continues", || assert_eq!(paused_count, 0, "the pause continues"));
 }

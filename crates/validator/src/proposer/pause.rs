@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use proofledger_ledger::PauseRequest;
 use proofledger_types::api::HeartbeatStatus;
-use proofledger_types::{EpochIndex, ProviderId, QueueDelay, Round, Stake};
+use proofledger_types::{ProviderId, QueueDelay, Round};
 
 use super::Proposer;
 use crate::follower::Follower;
+use crate::outage_detector::ChainPause;
 use crate::{ApiObservation, Congestion, LogCommand};
 
 /// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
@@ -37,26 +38,13 @@ impl<Ticket> Proposer<Ticket> {
     /// Updates the outage detection for the own block of `round`.
     pub(super) fn detect_outage(&mut self, follower: &mut Follower, round: Round) {
         self.outage_detector.set_samples(&follower.deadline_clock().heartbeat_samples);
-        if self.outage_detector.lacks_history(round) {
-            self.adopt_outage(follower);
-        }
-        self.outage_detector.observe_round(self.epoch.config(), round);
+        let pause = ChainPause {
+            request: follower.find_reported_outage(),
+            is_paused: follower.deadline_clock().congestion != Congestion::None,
+        };
+        self.outage_detector.observe_round(self.epoch.config(), round, pause);
         if let Some(history) = self.outage_detector.take_unsaved_history(round) {
             follower.append_to_log(LogCommand::SaveOutageHistory(history), 0);
-        }
-    }
-
-    /// Takes over the outage that more than 1/3 of the stake of the members that were already in the
-    /// previous epoch reports. The new members can hold so much stake that those alone cause no pause.
-    fn adopt_outage(&mut self, follower: &Follower) {
-        let previous_index = EpochIndex(self.epoch.index().0.saturating_sub(1));
-        let previous = self.config.chain.get_epoch(previous_index).unwrap_or(&self.epoch).roster();
-        let continuing = self.epoch.members().iter().filter(|member| previous.contains(member.id));
-        let continuing_stake: Stake = continuing.map(|member| member.entry.stake).sum();
-        let [is_reported, is_witnessed] = (follower.order().sum_outage_stakes(&self.epoch))
-            .map(|stake| stake > continuing_stake / 3);
-        if is_reported {
-            self.outage_detector.adopt_outage(is_witnessed);
         }
     }
 

@@ -5,13 +5,14 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, btree_map};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
 use proofledger_ledger::{PauseRequest, split_payload};
 use proofledger_types::{
     Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, ProtocolConfig, QueueDelay,
-    Round, Stake, StreamHeader, ValidatorIndex,
+    Roster, Round, Stake, StreamHeader, ValidatorIndex,
 };
 
 use super::decode_stream_header;
@@ -177,20 +178,15 @@ impl PayloadOrder {
         self.remove_expired(epoch.config());
         self.skip_ordered_entries();
         self.update_settled_round(epoch.committee());
-        let saturated_stake = self.sum_reporting_stake(epoch.committee(), QueueDelay::SATURATED);
-        let [outage_stake, witnessing_stake] = self.sum_outage_stakes(epoch);
-        OrderedPayload { lists, saturated_stake, outage_stake, witnessing_stake }
-    }
-
-    /// Returns the stake that reports an outage after the last commit, and the part that witnesses it.
-    pub fn sum_outage_stakes(&self, epoch: &Epoch) -> [Stake; 2] {
-        let [outage_stake, inferring_stake] = [WITNESSED_DELAY, OUTAGE_DELAY]
-            .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
+        let [saturated_stake, outage_stake, inferring_stake] =
+            [QueueDelay::SATURATED, WITNESSED_DELAY, OUTAGE_DELAY]
+                .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
         // Before protocol version 5, `queue_delay` is a duration.
-        match epoch.config().has_witnessed_outages {
-            true => [outage_stake, outage_stake - inferring_stake],
-            false => [outage_stake, Stake(0)],
-        }
+        let witnessing_stake = match epoch.config().has_witnessed_outages {
+            true => outage_stake - inferring_stake,
+            false => Stake(0),
+        };
+        OrderedPayload { lists, saturated_stake, outage_stake, witnessing_stake }
     }
 
     fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {
@@ -315,11 +311,38 @@ impl PayloadOrder {
         self.settled_round = self.settled_round.max(round);
     }
 
+    fn iter_reporters(
+        &self,
+        committee: &Committee,
+        delays: RangeInclusive<QueueDelay>,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let reporters =
+            committee.iter_validators().zip(&self.authors).filter(move |(_, author)| {
+                delays.contains(&author.queue_delay)
+                    && author.latest_round + SATURATION_ROUNDS > self.leader_round
+            });
+        reporters.map(|(index, _)| index)
+    }
+
     fn sum_reporting_stake(&self, committee: &Committee, min_delay: QueueDelay) -> Stake {
-        let saturated = committee.iter_validators().zip(&self.authors).filter(|(_, author)| {
-            author.queue_delay >= min_delay
-                && author.latest_round + SATURATION_ROUNDS > self.leader_round
-        });
-        saturated.map(|(index, _)| committee.get_stake(index)).sum()
+        let reporters = self.iter_reporters(committee, min_delay..=OUTAGE_DELAY);
+        reporters.map(|index| committee.get_stake(index)).sum()
+    }
+
+    /// Returns the strongest report of an outage by over 1/3 of the stake in `roster`, which can be
+    /// that of an earlier epoch than `epoch`.
+    pub(crate) fn find_reported_outage(&self, epoch: &Epoch, roster: &Roster) -> PauseRequest {
+        let is_reported = |max_delay| {
+            let reporters = self.iter_reporters(epoch.committee(), WITNESSED_DELAY..=max_delay);
+            let stake = reporters.map(|index| roster.get_stake(epoch.get_id(index))).sum();
+            roster.exceeds_one_third(stake)
+        };
+        if !epoch.config().pauses_deadlines || !is_reported(OUTAGE_DELAY) {
+            PauseRequest::None
+        } else if is_reported(WITNESSED_DELAY) {
+            PauseRequest::WitnessedOutage
+        } else {
+            PauseRequest::Outage
+        }
     }
 }

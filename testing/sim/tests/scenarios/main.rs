@@ -110,6 +110,20 @@ fn build_stream_attack(members: impl IntoIterator<Item = u16>, streams: StreamSt
     Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), members, Round(1))
 }
 
+/// Returns a coalition whose only attack is to report an outage and mark its fragments as delayed.
+fn build_false_claims(members: impl IntoIterator<Item = u16>) -> Fault {
+    let streams = StreamStrategy {
+        audiences: vec![Audience::Everyone],
+        listings: vec![Listing::Once],
+        votings: vec![Voting::Everything],
+        promisings: vec![Promising::Everything],
+        clearings: vec![Clearing::OnTime],
+        claims_overload: true,
+        ..Default::default()
+    };
+    build_stream_attack(members, streams)
+}
+
 /// Returns the checkpoint that closes period 0.
 fn get_first_close(report: &Report) -> &Checkpoint {
     &report.records.iter().find(|record| record.checkpoint.period > 0).unwrap().checkpoint

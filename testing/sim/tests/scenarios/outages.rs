@@ -1,6 +1,7 @@
 //! Faults between the providers and the validators, while rounds advance. The checker allows the SDK's
 //! providers no miss.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{Round, Stake, ValidatorId};
 
@@ -205,4 +206,70 @@ fn sample_rotation_causes_no_pause() {
     }) {
         assert_eq!(count_paused_rounds(&report), 0);
     }
+}
+
+/// Returns an outage of 60 s that spares the probes, so that only known providers show it.
+fn build_unwitnessed_outage(validators: std::ops::Range<u16>) -> Fault {
+    build_outage(Direction::Both, 99, validators).with_duration_ms(60_000)
+}
+
+/// All proofs have counted, so the period closes during the outage. One that begins 10 rounds before the close
+/// is first reported in the new epoch, by less than 1/3 of its stake.
+#[test]
+fn outage_across_a_handover_causes_no_slash() {
+    for (lead_rounds, do_founders_stop) in [(70, false), (10, false), (70, true)] {
+        let report = run_checked(&build_handover_in_an_outage(lead_rounds, do_founders_stop));
+        assert_eq!(report.counters.get(Counter::CommitteeChanges), 1);
+        assert!(count_paused_rounds(&report) > 500, "{lead_rounds}, {do_founders_stop}");
+    }
+}
+
+/// Validators 4 to 7 join with 3/4 of stake.
+fn build_handover_in_an_outage(lead_rounds: u64, do_founders_stop: bool) -> Schedule {
+    let mut schedule = Schedule::new(0, 8);
+    start_market(&mut schedule, 10);
+    (schedule.load.dark_slot_count, schedule.load.challenges_per_round) = (0, 0);
+    (schedule.load.period_count, schedule.candidate_count) = (3, 4);
+    let build_member = |id| (ValidatorId(id), Stake(if id < 4 { 1 } else { 3 }));
+    schedule.later_committees = vec![(0..8).map(build_member).collect()];
+    let outage = Fault { round: Round(1), ..build_unwitnessed_outage(0..8) };
+    schedule.faults = vec![outage.before_close(0, lead_rounds)];
+    let stop_founder = |id| {
+        let crash = Fault::new(POWER_CUT, [id], Round(1)).before_close(0, 0);
+        crash.with_trigger(Trigger::EpochStart).with_duration_ms(70_000)
+    };
+    schedule.faults.extend((0..4).filter(|_| do_founders_stop).map(stop_founder));
+    schedule
+}
+
+/// No founder has detected the outage before the close, and none runs after it.
+#[test]
+fn known_issue_outage_that_begins_as_all_informed_validators_stop_causes_a_slash() {
+    let schedule = build_handover_in_an_outage(10, true);
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+}
+
+#[test]
+fn outage_during_successive_disk_losses_causes_no_slash() {
+    let mut schedule = Schedule::new(0, 4);
+    start_market(&mut schedule, 9);
+    let wipe_disk = |id: u16| {
+        let round = OUTAGE_ROUND + 120 * u64::from(id) - 60;
+        Fault::new(FaultKind::Crash(DiskFault::Wipe), [id], round).with_duration_ms(500)
+    };
+    schedule.faults = (1..4).map(wipe_disk).chain([build_unwitnessed_outage(0..4)]).collect();
+    assert!(count_paused_rounds(&run_checked(&schedule)) > 500);
+}
+
+/// It has 1/4 of the old stake, 1/6 of the new one and half of the founders', and always reports an outage. No
+/// provider sends heartbeats, so joiners that believed it would miss them all.
+#[test]
+fn byzantine_founder_starts_no_pause_beside_joiners() {
+    let mut schedule = build_handover_in_an_outage(0, false);
+    schedule.load.sdk = None;
+    schedule.later_committees[0][3].1 = Stake(3);
+    schedule.faults = vec![build_false_claims([3])];
+    let report = run_checked(&schedule);
+    assert_eq!(report.counters.get(Counter::CommitteeChanges), 1);
+    assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{Checkpoint, Round, Stake, ValidatorId};
 
@@ -221,16 +222,7 @@ fn refusals_that_last_past_the_deadline_cause_no_miss() {
 /// delayed.
 fn claim_overload(schedule: &mut Schedule, members: Range<u16>) -> Fault {
     (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 10], 64 << 20);
-    let streams = StreamStrategy {
-        audiences: vec![Audience::Everyone],
-        listings: vec![Listing::Once],
-        votings: vec![Voting::Everything],
-        promisings: vec![Promising::Everything],
-        clearings: vec![Clearing::OnTime],
-        claims_overload: true,
-        ..Default::default()
-    };
-    build_stream_attack(members, streams)
+    build_false_claims(members)
 }
 
 /// With the claims of 30% of stake, one validator whose link is full saturates the commits. The
@@ -321,12 +313,13 @@ fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
 /// A validator whose blocks are ordered too late equals a crashed one, so it moves no deadline for the
 /// providers that reach only it. Syncs of 100 ms are within the bound, and those of 1 s are not.
 #[test]
-fn slow_disk_at_a_quarter_of_stake_causes_misses_only_while_its_blocks_are_late() {
+fn known_issue_slow_disk_at_a_quarter_of_stake_causes_misses() {
     let [within, beyond] = [100, 1000].map(|sync_ms| {
         let fault = FaultKind::SlowDisk(Duration::from_millis(sync_ms));
         count_misses_at_one_validator(None, fault)
     });
-    assert!(within == 0 && beyond > 0, "{within} and {beyond} challenges are missed");
+    assert_eq!(within, 0, "syncs of 100 ms cause misses");
+    expect_failure("challenges are missed", || assert_eq!(beyond, 0, "challenges are missed"));
 }
 
 /// A smaller window cannot shorten a sync, so the sessions keep sending. The checker allows them no miss.
