@@ -61,5 +61,5 @@ had let the period close. So that witness rests on its argument and on unit test
 ## The outage that spares the probes and most providers
 
 It moves no deadline, and the providers that it cuts off can be slashed. Its twin is the crash of a minority, which must be slashed on time, and no validator has an input that tells them apart.
-The design accepted that for any fault below 70% of the slots, and release 0.4.0 needed 2/3 of the connected providers. So it is an assumption of the [guarantees](../docs/reference/guarantees.md#what-a-provider-must-do), not a known issue.
+The design accepted that for any fault below 70% of the slots, and release 0.4.0 needed 2/3 of the connected providers. So it became an assumption of the [guarantees](../docs/reference/guarantees.md#what-a-provider-must-do). That fixed nothing, and it is [a known issue again](bugs/deadlines/open-limits-of-the-pause.md).
 `silence_beside_reachable_apis_is_an_outage_only_if_it_is_that_of_most_known_providers` pins the bound at 64 and 63 of 128.

@@ -85,6 +85,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Fetch answers repeated the withheld history](consensus/answers-repeat-withheld-ancestors.md)
 - [A candidate dropped blocks while it fetched fragments, and was never ready](consensus/candidate-drops-blocks.md)
 - [The verdicts that closed an epoch could not be verified](consensus/closing-checkpoint-without-certificate.md)
+- [A validator aborted if it might not lower its priority](consensus/denied-nice-call-aborts.md)
 - [Empty blocks were not counted against the retained bytes](consensus/empty-blocks-fill-memory.md)
 - [`provider status` reported an eviction that did not happen](consensus/false-eviction.md)
 - [A slow link's fetch window moved from peer to peer](consensus/fetch-window-moves-between-peers.md)
@@ -111,6 +112,8 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Three delayed proofs a second sustained a saturation](deadlines/delayed-proofs-sustain-saturation.md)
 - [A disk that slowed between two periods was slashed](deadlines/disk-slows-between-periods.md)
 - [A validator whose uplink was full moved no deadline](deadlines/full-uplink-moves-no-deadline.md)
+- [Joiners and new disks ended the pause of an outage](deadlines/new-validators-end-a-pause.md)
+- [Wrong slashes and delays that the pause rule leaves (open)](deadlines/open-limits-of-the-pause.md)
 - [An opening published the next period's seed](deadlines/opening-publishes-next-period-seed.md)
 - [Uplinks that delivered nothing through a period's end cost its proofs](deadlines/outage-through-end-of-period.md)
 - [Outages that gave a validator no late sample slashed honest providers](deadlines/outage-without-late-samples.md)
@@ -349,6 +352,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The test of lying validators failed when period 1 ended](testing/racy-test-of-lying-validators.md)
 - [Two simulator scenarios passed only for some chain ids](testing/scenarios-depend-on-chain-id.md)
 - [The check before deleting a file read shortened lists](testing/shortened-deletion-check.md)
+- [`bench` never reached a successor on hosts with private names](testing/successors-on-named-hosts.md)
 - [The test censor exposed itself to the SDK](testing/test-censor-exposed-itself.md)
 - [A lagging supporter delayed an upgrade at every deadline](testing/upgrade-late-in-random-schedules.md)
 - [The formats of protocol version 3 had never been fuzzed](testing/version-3-never-fuzzed.md)

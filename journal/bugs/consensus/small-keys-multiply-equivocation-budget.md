@@ -34,7 +34,7 @@ Its execution is also legal with an honest author, which cited each block of the
 
 No rule tells a needed honest key from a Byzantine one, so some key must be able to get any amount. But only the limit must be infinite, not the rate. The growth is now linear up to the key's part of 1 GiB, and logarithmic beyond, like the DAG in a stall.
 For 33 of 100 equal keys, an hour of stall takes 3.0 GiB instead of 1.1 TiB (computed). The cost falls on a needed validator that has cited more than its part, 10 MiB there: 40 MiB take 19 s instead of 4, and 80 MiB 15 minutes.
-Its [credit](../../reference-credit.md) lets it cite that much only after 12 s and 24 s without a cheaper quorum. `long_stall_raises_the_equivocation_budget_only_logarithmically` failed first.
+Its [credit](../../reference-credit.md) lets it cite that much only after 12 s and 24 s without a cheaper quorum. `known_issue_stall_raises_the_equivocation_budget_without_a_limit` failed first.
 
 ## Receive windows
 

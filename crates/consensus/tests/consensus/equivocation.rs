@@ -5,6 +5,7 @@ use std::sync::Arc;
 use proofledger_consensus::{
     Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
 };
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Round, Stake};
 
 use crate::acceptance::fill_payload;
@@ -343,7 +344,7 @@ fn stall_behind_conflicting_blocks_of_a_large_key_ends_within_30_seconds() {
 /// The stalled quorum needs validator 1, which cites 100 MiB of conflicting blocks. It can be honest,
 /// so its block must be accepted in the end. Its linear growth ends at 16 MiB.
 #[test]
-fn long_stall_raises_the_equivocation_budget_only_logarithmically() {
+fn known_issue_stall_raises_the_equivocation_budget_without_a_limit() {
     let honest = Vec::from_iter(0..43);
     let mut dag = DagBuilder::with_large_blocks(64);
     dag.add_rounds_by(&honest, 50);
@@ -362,4 +363,9 @@ fn long_stall_raises_the_equivocation_budget_only_logarithmically() {
     observer.receive_blocks(&dag, &others);
     assert!(!deliver_root(&mut observer, &dag, root, 60), "a minute of stall admits 100 MiB");
     assert!(deliver_root(&mut observer, &dag, root, 400), "the stall does not end");
+    conflicting_blocks.retain(|&reference| observer.consensus.find_block(reference).is_some());
+    let mebibyte_count = (conflicting_blocks.len() * MAX_PAYLOAD_BYTES) >> 20;
+    expect_failure("MiB of conflicting blocks", || {
+        assert!(mebibyte_count < 64, "the DAG holds {mebibyte_count} MiB of conflicting blocks");
+    });
 }

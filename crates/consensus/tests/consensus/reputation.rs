@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::{CommitState, Consensus};
+use proofledger_expected_failure::expect_failure;
 use proofledger_protocol::{LATEST_PROTOCOL_VERSION, Round, Stake};
 
 use crate::builder::DagBuilder;
@@ -176,6 +177,14 @@ fn coalition_delays_the_close_by_three_rounds_for_each_anchor_that_it_leads() {
     for anchor_count in 0..=4 {
         assert_eq!(measure_close_delay(anchor_count), 2 + 3 * anchor_count);
     }
+}
+
+#[test]
+fn known_issue_series_of_faulty_anchors_delays_the_close_beyond_ten_rounds() {
+    let round_count = measure_close_delay(4);
+    expect_failure("rounds late", || {
+        assert!(round_count <= 10, "the close is {round_count} rounds late");
+    });
 }
 
 /// Each of `anchor_count` faulty first ranks is the anchor of the one before, and reaches half of the

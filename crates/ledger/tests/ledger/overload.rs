@@ -1,5 +1,6 @@
 //! The frozen overload rules of protocol versions 3 and 4, and the response backlog of a minority.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -386,20 +387,25 @@ fn intermittent_saturation_causes_no_miss_in_a_backlog_of_ten_windows() {
 /// The backlog drains at a validator with 10% of stake, which could be Byzantine. It may take
 /// `1 + 16 * 0.1` windows of 20 rounds.
 #[test]
-fn response_backlog_at_little_stake_is_protected_up_to_its_bound() {
+fn known_issue_long_response_backlog_at_little_stake_causes_misses() {
     let count_misses =
         |rate| run_backlog(LATEST_PROTOCOL_VERSION, 1, rate).list_missed_challenges().len();
-    assert!(count_misses(8) == 0 && count_misses(2) > 0);
+    assert_eq!(count_misses(8), 0, "a backlog within the bound causes misses");
+    let miss_count = count_misses(2);
+    expect_failure("challenges are missed", || assert_eq!(miss_count, 0, "challenges are missed"));
 }
 
 /// Validators that claim saturation mark one response a round as delayed. Without a postponement the
 /// challenges close at round 60, and are urgent from round 50. The bound is `16 * stake` windows of 20 rounds.
 #[test]
-fn byzantine_validator_moves_challenge_deadlines_in_proportion_to_its_stake() {
+fn known_issue_byzantine_validator_moves_challenge_deadlines() {
     for version in [4, LATEST_PROTOCOL_VERSION] {
         let closing_rounds = [0, 1, 2, 3]
             .map(|stake| run_backlog(version, stake, 1).list_missed_challenges()[0].1.0);
         assert_eq!(closing_rounds, [60, 90, 120, 150]);
+        expect_failure("the claim moves the deadline", || {
+            assert_eq!(closing_rounds[1], closing_rounds[0], "the claim moves the deadline");
+        });
     }
 }
 
@@ -423,6 +429,46 @@ fn report_of_a_minority_counts_for_32_rounds_and_saturates_no_commit() {
     harness.streams.saturated_stake = Stake(0);
     drain_backlog(&mut harness, 61..150, 1);
     assert_eq!(harness.get_status().saturated_rounds - round_count, 29);
+}
+
+/// Each burst of one provider's proofs makes validators report saturation for 25 of 80 rounds.
+#[test]
+fn known_issue_bursts_of_one_provider_keep_moving_challenge_deadlines() {
+    let mut harness = start_period(4000);
+    for round in 12..172 {
+        let (burst_index, offset) = ((round - 12) / 80, (round - 12) % 80);
+        harness.streams.is_saturated = offset < 25;
+        let first_slot = 80 * (25 * burst_index + offset);
+        let slots = Vec::from_iter(first_slot..first_slot + 80);
+        let body = harness.streams.is_saturated.then(|| harness.build_proofs(&slots));
+        harness.commit_bodies(Round(round.into()), body.as_slice());
+    }
+    let round_count = harness.get_status().saturated_rounds;
+    assert!(round_count <= 2 * 2 * 25, "two bursts have paused {round_count} rounds");
+    expect_failure("rounds move deadlines", || {
+        assert!(round_count <= 25, "{round_count} rounds move deadlines");
+    });
+}
+
+/// The saturation is one provider's burst, and the customer's challenges are for another provider.
+#[test]
+fn known_issue_burst_of_one_provider_sheds_the_challenges_of_others() {
+    let mut registry = SEED.build_registry(2, 1, (0..200).map(|slot| ProviderId(slot / 100)));
+    registry.customers[0].challenge_quota = 1000;
+    let filed_counts = [false, true].map(|is_saturated| {
+        let parameters = Parameters { period_rounds: 200, ..build_parameters() };
+        let mut harness = Harness::new(parameters, registry.clone());
+        harness.announce_first_period();
+        harness.streams.is_saturated = is_saturated;
+        harness.commit_bodies(Round(12), &[harness.build_proofs(&Vec::from_iter(0..100))]);
+        let (customer, expiry_round) = (CustomerId(0), Round(50));
+        let build = |slot| SubmissionBody::Challenge { customer, slot, nonce: 0, expiry_round };
+        harness.file_challenges(Round(13), &Vec::from_iter((100..120).map(SlotId).map(build)))
+    });
+    assert!(filed_counts[0] == 20 && filed_counts[1] > 0, "{filed_counts:?} are filed");
+    expect_failure("challenges are shed", || {
+        assert_eq!(filed_counts[1], 20, "challenges are shed")
+    });
 }
 
 #[test]

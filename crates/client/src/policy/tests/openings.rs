@@ -219,6 +219,13 @@ fn padding_gives_a_stream_no_larger_share_of_the_link() {
         let case = format!("opening_count {opening_count}, is_endorsed {is_endorsed}");
         assert!(byte_count <= (128 << 10) + LINE_BYTES, "{case}: {byte_count} bytes were read");
         assert_eq!(script.session.has_useless_stream(), !is_status_late, "{case}");
+        // A link of 256 kbit/s carries 32,000 bytes a second.
+        proofledger_expected_failure::expect_failure("fill a slow link for seconds", || {
+            assert!(
+                byte_count <= 32_000,
+                "{case}: {byte_count} bytes fill a slow link for seconds"
+            );
+        });
     }
 }
 
