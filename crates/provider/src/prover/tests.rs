@@ -6,6 +6,7 @@ use std::fs;
 use std::io::Cursor;
 use std::os::unix::fs::PermissionsExt;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::compact::CommitmentKind;
 use proofledger_types::*;
 use proptest::prelude::*;
@@ -467,8 +468,20 @@ async fn copy_with_a_new_name_costs_one_fingerprint_of_each_file_of_its_size_and
     assert!(examined_files.len() as u64 <= OTHER_COUNT + 1);
 }
 
-/// The test stores the tree and the summary of another file under this file's salt, as a customer's
-/// collision would.
+#[tokio::test]
+async fn known_issue_copy_with_a_new_name_is_unknown_until_the_original_is_lost() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+    let copy = Arc::<Path>::from(fixture.get_path("slots/copy"));
+    fs::copy(fixture.get_path("slots/7"), &copy).unwrap();
+    for period in 1..3 {
+        fixture.prove_period(period).await.unwrap();
+    }
+    let candidates = fixture.prover.index.lock().list_candidates(SLOT, fixture.get_key());
+    expect_failure("the copy is unknown", || {
+        assert!(candidates.contains(&copy), "the copy is unknown")
+    });
+}
+
 /// Renaming a directory changes no file's version, and the index keeps four paths of one content.
 #[tokio::test]
 async fn file_is_found_without_a_hash_whenever_its_directory_returns_to_a_former_name() {
@@ -485,6 +498,8 @@ async fn file_is_found_without_a_hash_whenever_its_directory_returns_to_a_former
     }
 }
 
+/// The test stores the tree and the summary of another file under this file's salt, as a customer's
+/// collision would.
 #[tokio::test]
 async fn files_with_one_salt_keep_their_own_trees() {
     let other = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES + 1).await;

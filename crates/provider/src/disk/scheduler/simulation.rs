@@ -344,3 +344,16 @@ async fn stalled_download_blocks_the_next_until_a_proof_returns_and_three_block_
     }
     simulation.assert_jobs_run("/srv/other", Class::Download, 8, 4).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_dead_files_beyond_the_task_limit_stop_the_proofs_of_intact_ones() {
+    let simulation = Simulation::start_limited(30, &["/srv"]).await;
+    let _dead_jobs = simulation.start_jobs("/srv/dead", 0..100, Class::Proof);
+    let _intact_jobs = simulation.start_jobs("/srv/intact", 0..10, Class::Proof);
+    sleep(Duration::from_secs(600)).await;
+    assert!(simulation.disks.count_calls("/srv/dead") >= 12);
+    let call_count = simulation.disks.count_calls("/srv/intact");
+    proofledger_expected_failure::expect_failure("intact files are read", || {
+        assert!(call_count == 10, "{call_count} of 10 intact files are read");
+    });
+}

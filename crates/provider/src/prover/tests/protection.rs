@@ -148,3 +148,14 @@ async fn blocked_writes_in_many_directories_of_a_volume_take_one_worker() {
     drop(outage);
     assert!(writes.await.iter().all(Result::is_ok));
 }
+
+/// A keyed commitment needs two passes.
+#[tokio::test]
+async fn known_issue_proof_waits_for_the_tuple_tree_after_the_loss_of_every_summary() {
+    let mut fixture = Fixture::new(TUPLES, LARGE_BYTES);
+    fixture.prove_period(0).await.unwrap();
+    let pass_count = prove_after_loss(&mut fixture, &FIRST_VOLUME_NAMES).await / LARGE_BYTES as u64;
+    expect_failure("passes before the proof", || {
+        assert!(pass_count <= 2, "{pass_count} passes before the proof")
+    });
+}
