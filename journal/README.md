@@ -15,7 +15,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | --- | --- |
 | Streams | [the design and its alternatives](payload-streams.md), [the author](sender.md), [every controller](controllers.md), [the congestion signal](congestion-signal.md), [one tick](one-tick.md), [deadlines for writes](deadline-ticks.md), [what a message costs](fewer-messages.md), [receive windows and stake](windows-by-stake.md), [the mempool](mempool.md), [priorities on a connection](transport-priorities.md), [congestion control](congestion-control.md), [QUIC and packet loss](quic-and-loss.md), [where a receipt's time goes](receipt-latency.md) |
 | Proofs | [the compact scheme](compact-proofs.md), [short proofs](short-proofs.md), [their review](review-short-proofs.md) |
-| Upgrades | [scheduling a version](protocol-upgrades.md), [version 6 and the pin of version 5](version-6.md), [withholding support](upgrade-guard.md), [the restart manifest](restart-manifest.md), [what a machine knows](chain-knowledge.md), [detecting backups](detecting-backups.md), [the grace](restart-grace.md), [waived slots](bugs/recovery/waived-cheater.md), [the formats of version 5](version-5-formats.md), [what `verify` proves](verify-exit-codes.md) |
+| Upgrades | [scheduling a version](protocol-upgrades.md), [version 6 and the pin of version 5](version-6.md), [withholding support](upgrade-guard.md), [the restart manifest](restart-manifest.md), [what a machine knows](chain-knowledge.md), [detecting backups](detecting-backups.md), [what a recovery still gets wrong](limits-of-a-recovery.md), [the grace](restart-grace.md), [waived slots](bugs/recovery/waived-cheater.md), [the formats of version 5](version-5-formats.md), [what `verify` proves](verify-exit-codes.md) |
 | Receipts | [Ed25519 or BLS](receipt-signatures.md), [at commit, from the DAG or acknowledged](direct-acknowledgements.md)†, [the round interval](round-interval.md), [a witness's promises](witness-promises.md)† |
 | CPU | [where the time of the main job goes](time-breakdown.md), [100 machines with the new flow control](hundred-machines.md), [0.4.0 and version 5 on the scale model](scale-model-comparison.md) and [its faults with separate clients](faults-on-the-scale-model.md), [figures of earlier releases](earlier-figures.md), [100 validators on 32 cores](cpu-budget.md) and [in version 3](one-machine.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [ten times the load](tenfold.md), [what limits it](cost-per-byte.md), [its tail](tenfold-tail.md), [per submission](submission-cost.md), [signature attestations](signature-attestations.md), also [of key proofs](key-proof-attestations.md), [slowed clocks](slowed-clocks.md), [long runs, 250 validators and a grown market](long-and-large-runs.md), [half-aggregation](half-aggregation.md) |
 | Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md) and [its delay](ranking-delay.md), [invalid payloads](invalid-payloads.md), [the shared floor](shared-floor.md), [the equivocation budget](equivocation-budget.md), [a revealed history](revealed-history.md), [credit for referenced bytes](reference-credit.md)† |

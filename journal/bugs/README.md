@@ -203,6 +203,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A certificate of an abandoned history stopped every validator](recovery/abandoned-certificate-stops-validators.md)
 - [A peer served an abandoned history to a new disk](recovery/abandoned-snapshot-changes-verdicts.md)
 - [A validator that was absent at its removal never learned that it had left](recovery/absent-leaver.md)
+- [`apply` held three copies of the log in memory](recovery/apply-memory.md)
 - [After a stop for a fork, the backfill never ended](recovery/backfill-from-abandoned-digest.md)
 - [A restored backup can forget a promise unnoticed](recovery/backup-forgets-promise.md)
 - [A ready validator served the verdicts of an abandoned history](recovery/backup-from-abandoned-history.md)
@@ -227,9 +228,12 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [An interrupted `recover` lost the own directory](recovery/interrupted-import.md)
 - [A joined validator never started again after a backup from before a recovery](recovery/joined-validator-on-an-abandoned-backup.md)
 - [A late `recover` advised stopping a chain that had resumed](recovery/late-import-advises-a-halt.md)
+- [A validator that returned after a recovery set aside the only copy of verdicts](recovery/late-validator-hides-verdicts.md)
+- [An updated genesis file made a validator discard the manifest that it had applied](recovery/later-handover-discards-manifest.md)
 - [One restored backup replaced the recovered chain](recovery/longer-abandoned-history-replaces-chain.md)
 - [A client's market operations failed for good after a recovery](recovery/market-sequence-kept-after-recovery.md)
 - [`migrate` accepted backups from before an earlier migration](recovery/migration-accepts-backups.md)
+- [A new key inherited the marker of the key that it replaced](recovery/new-key-inherits-marker.md)
 - [Nodes of a closed epoch waited without a reason, and `recover` refused them](recovery/no-recovery-wait-after-epoch.md)
 - [An observer ran with the key of a validator that had joined](recovery/observer-with-joined-key.md)
 - [A survivor that was catching up from an earlier epoch halts `recover` (open)](recovery/old-epoch-survivor-halts-recovery.md)
@@ -237,6 +241,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A block whose parents were lost halted `recover`](recovery/orphan-block-halts-recover.md)
 - [A participant that the others overtook counted as a lost disk](recovery/overtaken-participant-counts-as-lost.md)
 - [A quorum on backups of the current period certified a second history](recovery/recent-backups-fork.md)
+- [An address record made the validator's other address undialable](recovery/record-restricts-unchanged-address.md)
 - [`recover` confirmed a checkpoint that the log lacked](recovery/recover-confirms-unreached-checkpoint.md)
 - [After a committee change, `recover` dropped the certificates that it was given](recovery/recover-drops-certificates.md)
 - [`recover` used a generation that its own genesis file showed](recovery/recover-ignores-genesis-file.md)
@@ -322,6 +327,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [An interrupted salvage lost the rest of a damaged history](storage/interrupted-salvage.md)
 - [A range that no peer held blocked the backfill of all older verdicts](storage/lost-range-blocks-older-records.md)
 - [The log stayed above a lowered limit](storage/lowered-log-limit.md)
+- [No archive could be started after a lost range](storage/no-archive-after-lost-range.md)
 - [A page of summaries aborted every validator that served it](storage/oversized-summary-page.md)
 - [Serving one large checkpoint took quadratic time](storage/quadratic-record-backfill.md)
 - [A full replay took 600 MiB](storage/replay-memory.md)
