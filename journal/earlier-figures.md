@@ -67,9 +67,34 @@ Each is one run. The last is of commit ef60cc2, and the others are older. The se
 with exact verdicts when their clocks are slowed to give them enough CPU time. None of their threads needs more than 0.7 core, apart from the API
 ([profile and roofline](submission-cost.md)). With 20 million slots, a validator has 1.6 GiB before any load.
 
-## Before the release of 0.5.0
+## Release 0.4.0 beside a development build
 
-These left the manual because they were not repeated on the release. Each is one run on 100 machines.
+These runs of ad9a83b shared their machines with those of 625ca75e, a build between 0.5.0 and 0.6.0. The first is one run on [100 machines](hundred-machines.md#seventh-answer), which does not count, because its generators lagged.
+
+| Workload | Receipt p50 | Receipt p99 | p99 of the worst 5 s | Confirmation p99 | Challenge p99 | Cores | MiB | Generator lag |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `possession` | 197 | 465 | 528 | 4,309 | 2,238 | 0.88 | 471 | 48 |
+
+On the [scale model](faults-on-the-scale-model.md#beside-release-040) the two alternated. 0.4.0 can run only shared clients.
+
+| Scenario | Receipt p99 of each run, ms |
+| --- | --- |
+| `starved-pause` | 3,215, 2,085 and 2,114 |
+| `starved-double` | 1,360, 1,491 and 1,436 |
+| `kill` | 310 |
+| `pause` | 425 |
+| `partition` | 399 |
+| `flapping-region` | 424 |
+| `slow` | 774 |
+| `byzantine` | 3,291 |
+
+## Release 0.5.0
+
+The release, d998935a, was never measured on 100 machines. Its manual had the figures of 8158ef57, an earlier build, which are the [fourth answer](hundred-machines.md#fourth-answer).
+
+## Late proofs, packet loss and partitions
+
+These left the manual because they were repeated neither on 0.5.0 nor on a later build. Each is one run on 100 machines.
 
 | Change to `possession` | Build | Receipt p50 / p99, ms | Note |
 | --- | --- | --- | --- |

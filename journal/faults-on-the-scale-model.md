@@ -2,7 +2,7 @@
 
 **Problem.** `starved-pause` had become slower than its target of 800 ms, `slow` missed its 600 ms, and the other faults had not been run with separate clients since the flow control changed.
 
-**Result.** The regression came from the SDK's avoidance of slow validators, and is fixed. With 1,000 separate clients, seven of eight faults meet the target, and `slow` has 642 ms. With 4,000 on eight cores none did, but [32 cores](#the-release) ended the collapse.
+**Result.** The regression came from the SDK's avoidance of slow validators, and is fixed. With 1,000 separate clients, seven of eight faults meet the target, and `slow` has 642 ms. With 4,000 on eight cores none did, but [32 cores](#beside-release-040) ended the collapse.
 
 ## Method
 
@@ -83,9 +83,9 @@ These are single runs of `healthy` with `--link-mbit 33` and rule 3, in the batc
 So both keep the rate, and recover within the 5 s that these figures resolve. The [earlier run](cost-per-byte.md#overload-and-pauses-on-the-scale-model) at 4.5 took 25 s more, on three cores. No change was made for this, and the difference was not traced.
 A factor of 1.0 was not tried, so 0.9 may be slightly below the highest sustained load.
 
-## The release
+## Beside release 0.4.0
 
-ad9a83b and 625ca75e alternated three times on 32 cores, with five or six scenarios side by side on 4 to 10 cores each, on a tmpfs. All 40 runs had exact verdicts. The [manual](../docs/reference/performance.md#faults-on-the-scale-model) has the latencies.
+ad9a83b and 625ca75e, a [development build](hundred-machines.md#seventh-question) after 0.5.0, alternated three times on 32 cores, with five or six scenarios side by side on 4 to 10 cores each, on a tmpfs. All 40 runs had exact verdicts. The [manual](../docs/reference/performance.md#faults-on-the-scale-model) has the later build's latencies, and the [earlier figures](earlier-figures.md#release-040-beside-a-development-build) those of 0.4.0.
 ad9a83b refused about 8,000 challenges in `starved-pause` and 10,000 to 20,000 in `starved-double`. Its first batch waited for the host's CPU, and its first `starved-double` had a generator lag of 34 ms.
 
 | Load, on links of 33 Mbit/s | Receipted / offered per second, ad9a83b | 625ca75e | p99, ms | Refused | Normal again from |

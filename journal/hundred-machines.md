@@ -194,21 +194,24 @@ A validator now reports a queue before its uplink is full, so that clients move 
 
 ## Sixth answer
 
-The product of 1791f865, without the limit on avoided validators, on new machines, in one run for 52 core-hours. The hosts took a median of 0.21 core, 0.64 at 90% and 1.9 at worst. Three times the peak was left for the final commit.
+The product of 1791f865, without the limit on avoided validators, on new machines, in one run for 52 core-hours. The hosts took a median of 0.21 core, 0.64 at 90% and 1.9 at worst. Three times the peak was left for the seventh question.
 
 Tenfold had a receipt p50 / p99 of 334 / **1,012** ms, a worst 5 s of 1,507, no paused round and exact verdicts. The downloads stayed at 72 to 77 MB/s, so the overload no longer sustains itself. [What remains](tenfold-tail.md) is that a fifth of the validators
 evaluate too late and shed their clients, so that the median upload is 90 MB/s, and the slowest 1% spend 540 ms in links and sockets.
 
 ## Seventh question
 
-The release's figures must be those of its last product commit. Rows 1, 2, 5, 7, 8 and 12 of the targets need separate machines, and so do 250 validators, whose scale model passes.
+The manual's figures should be those of the latest product. The peak, its faults and the higher loads need separate machines, and so do 250 validators, whose scale model passes.
+
+We measured 625ca75e, and took it for release 0.5.0. That was wrong: the release is d998935a, which lacks the changes of the fifth and sixth questions. 625ca75e is a development build between 0.5.0 and 0.6.0.
+It is not in this repository's history, nor are the commits of the fifth and sixth answers. Their changes were merged as ac663442 to 2c3840f8.
 
 1. What are they, beside 0.4.0 on the same machines?
 2. Do 40,000 separate clients with TLS change the peak or the pause? On one machine 4,000 of them collapsed after a pause, but there the generator lacked CPU time.
 
 ## Seventh answer
 
-Commit 625ca75e, one run each and in this order on one set of machines, for 300 core-hours. The 250 validators took another set, and 124. The [manual](../docs/reference/performance.md) has the other columns.
+Commit 625ca75e, one run each and in this order on one set of machines, for 300 core-hours. The 250 validators took another set, and 124. The [manual](../docs/reference/performance.md) has the other columns, and the [earlier figures](earlier-figures.md#release-040-beside-a-development-build) those of ad9a83b.
 
 | Run | Steal: median / 90% / worst, cores | Receipt p50 / p99, ms | Rounds a second | Counts |
 | --- | --- | --- | --- | --- |
@@ -223,15 +226,15 @@ Commit 625ca75e, one run each and in this order on one set of machines, for 300 
 | The peak, again | 0.49 / 1.61 / 2.7 | 252 / 381 | 9.6 | No: a lag of 28 ms |
 | 250 validators | 0.52 / 1.25 / 2.2 | 298 / 864 | 8.5 | No: a lag of 164 ms |
 
-1. **The hosts matter as much as the release.** The same commit had 326 and 381 ms as the steal rose. At a similar steal, ad9a83b had 465 and 0.2 core more, but a median that is 55 ms lower, because it does not wait for blocks.
+1. **The hosts matter as much as the code.** The same commit had 326 and 381 ms as the steal rose. At a similar steal, ad9a83b had 465 and 0.2 core more, but a median that is 55 ms lower, because it does not wait for blocks.
 2. **Three times the peak is carried for the first time** (24,707 ms before). Like tenfold, it slows the rounds to 6 a second. These runs had no timeline, so that full uplinks are again the limit is inferred from the sixth answer.
-3. **The question of separate clients is still open.** Each generator had 2,667 clients behind one tunnel process, which took a whole core and delivered no handshake. The clients then held 80,000 connection attempts per machine, which was its limit on open files, for the five minutes that we waited.
+3. **The question of separate clients is still open.** Each generator had 2,667 clients behind one process of the virtual network, which took a whole core and delivered no handshake. The clients then held 80,000 connection attempts per machine, which was its limit on open files, for the five minutes that we waited.
    Two things are the product's own. A client whose packets all vanish keeps about 30 attempts open, which sustains such a jam when thousands share a path. And the validators took it for an outage and moved the deadline, so nobody was slashed.
    **A mistake:** we started the generators 10 s before the validators, as for shared clients, and did not try fewer clients first. That cost 55 core-hours, and probably the next run too.
-4. **In the next run, only a sixth of the load arrived for 40 s**, even before the fault. We infer that the tunnels were still draining the closed connections, and did not prove it. It then slowed to three rounds a second at the deadline, and proofs that had started in the last 20 rounds caused 4,731 slashes, which the benchmark allows.
+4. **In the next run, only a sixth of the load arrived for 40 s**, even before the fault. We infer that those processes were still draining the closed connections, and did not prove it. It then slowed to three rounds a second at the deadline, and proofs that had started in the last 20 rounds caused 4,731 slashes, which the benchmark allows.
 5. **250 validators work**, with exact verdicts at 0.78 core. **A mistake:** we used one generator per region to save machines, and it lagged. Three regions had a p99 of 390 to 407, and Frankfurt, which has the largest provider, 1,228.
 
-Not run on the release: a kill, a partition, a flapping region and the slow faults, tenfold with one sample or with 20 million slots, and the bare streams.
+Not run on this build: a kill, a partition, a flapping region and the slow faults, tenfold with one sample or with 20 million slots, and the bare streams.
 
 ## One machine
 

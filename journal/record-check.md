@@ -1,7 +1,7 @@
-# The record check of release 0.5.0
+# The record check of protocol version 5
 
 **Problem.** Version 5 changed deadlines, restarts, committees, keys and money at once. The [audit](audit.md) ran fixed fault lists on one committee, with no power loss, no stale disk and no daemon.
-No test had overlapped random faults with those changes on real processes. This check was written from the brief, the docs and `--help`, without the Rust source. Its manual is [audit.md](../docs/reference/audit.md#overlapping-faults).
+No test had overlapped random faults with those changes on real processes. This check was written from the requirements, the docs and `--help`, without the Rust source. Its manual is [audit.md](../docs/reference/audit.md#overlapping-faults).
 
 ## The promises
 
@@ -9,21 +9,21 @@ No test had overlapped random faults with those changes on real processes. This 
 
 | Source | Promise | Check |
 | --- | --- | --- |
-| Brief, G1 | An honest validator's receipt rules out a slash | O and S: `receipts`. A third of the slots prove from 70 rounds before the deadline to 5 after it, and protected evidence is never resent |
+| Required, G1 | An honest validator's receipt rules out a slash | O and S: `receipts`. A third of the slots prove from 70 rounds before the deadline to 5 after it, and protected evidence is never resent |
 | G1 | So does a covering certified receipt, whoever issued it | O and S: `certified_receipts`; S: `promises`. Authors that poison or reorder fragments are not checked, because the Byzantine binary cannot |
 | G1 | A key rotation, a handover and a migration void no receipt | O: the same checks |
-| Brief, G2 | A receipted proof survives crashes, and a power loss of every validator | O: the same checks, with unsynced writes reverted |
+| Required, G2 | A receipted proof survives crashes, and a power loss of every validator | O: the same checks, with unsynced writes reverted |
 | Protocol | What a certified status has counted is never missed | O and S: `confirmations` |
-| Brief, G3 | Honest validators report the same missing set | O and S: `agreement`, `batching` |
-| Brief, G3 | A (slot, period) is slashed at most once, and only after its certified miss | O: `slashes`; S: `single_slash`, `slashes` |
+| Required, G3 | Honest validators report the same missing set | O and S: `agreement`, `batching` |
+| Required, G3 | A (slot, period) is slashed at most once, and only after its certified miss | O: `slashes`; S: `single_slash`, `slashes` |
 | Brief | Cheaters do not escape | O and S: `cheaters`, `slashes` |
-| Brief, G4 | A miss is certified within 10 rounds of the close | O and S: `certificate_lag`, from the validators' own claims |
+| Required, G4 | A miss is certified within 10 rounds of the close | O and S: `certificate_lag`, from the validators' own claims |
 | G4 | With an honest quorum every period closes, at its deadline if all is well | O: `progress`, `deadlines`; S: `close_delay` |
 | Brief | Verdicts never contradict each other, in a partition either | O and S: `finality`, over every certificate that any validator served |
 | Brief | A certificate has over 2/3 of stake, and one covers a mass outage | O and S: `certificates`, `batching`. 60,000 slots only in S: `peak`, which was not run |
-| Brief, G5 | A censor or a hidden challenge slashes no honest provider | O and S: `honest_providers`; O has three real daemons |
-| Brief, G7 | A stampede or an overload costs time, not a slash | O: `honest_providers`, with slow disks and 2,500 challenges a second. The brief's rates are not checked here |
-| Brief, G6 | Catch-up takes bounded memory | Not checked |
+| Required, G5 | A censor or a hidden challenge slashes no honest provider | O and S: `honest_providers`; O has three real daemons |
+| Required, G7 | A stampede or an overload costs time, not a slash | O: `honest_providers`, with slow disks and 2,500 challenges a second. The required rates are not checked here |
+| Required, G6 | Catch-up takes bounded memory | Not checked |
 | G7 | Shares of the API, outages of the API alone, and the bounds on deliberate pauses | Not checked, except S: `postponement` |
 | G7 | The limits on a provider's openings | S: `response_load`, `openings`. The limits on extents are not checked |
 | Protocol | A published deadline only moves later, and an announced obligation has a whole window | O and S: `deadlines`; S: `postponement`, `response_deadlines` |
@@ -55,9 +55,9 @@ No test had overlapped random faults with those changes on real processes. This 
 | Recovery | Lost rotations, deposits, releases, withdrawals and changes of stake can be repeated or abandoned | O: `operations`, `replaced_keys`, `accounts`, `epochs` |
 | Others | TLS, the binary API, metrics, the explorer, offline `verify`, `merkle` evidence, hung disks, later upgrades, and all figures of speed and size | Not checked |
 
-## The result on the release
+## The result on a development build
 
-The command ran twice on the release build of **625ca75e**, with all four earlier releases, on 8 cores of a busy machine. Each time it had seven networks and two runs of the scenario `migration`, which are not in the counts.
+The command ran twice on an optimized build of **625ca75e**, which lies [between 0.5.0 and 0.6.0](hundred-machines.md#seventh-question), so the result holds for neither release. It ran with the four releases before 0.5.0, on 8 cores of a busy machine. Each time it had seven networks and two runs of the scenario `migration`, which are not in the counts.
 **Neither shows a violation by 625ca75e, but each exited with 1 for one alarm**, which is explained below. All 37 doctored records failed their checks both times.
 
 | | First | Second |

@@ -1,8 +1,8 @@
-# The reproduction scripts on release 0.5.0
+# The reproduction scripts on protocol version 5
 
 ## Problem
 
-Independent testers left scripts that show bugs of 3e8063d, 52d8e0b and ad9a83b on real processes. They are outside this repository, and exit with 0 for the right behavior, with 1 for
+Models that wrote none of the product left scripts that show bugs of 3e8063d, 52d8e0b and ad9a83b on real processes. They are outside this repository, and exit with 0 for the right behavior, with 1 for
 the bug and with 2 for an error of the harness. Version 5 changed many interfaces that they use, and they had not been run together since.
 
 ## Method
@@ -33,15 +33,15 @@ A starved generator explains that failure, but the late responses were not trace
 
 The four ignored tests that migrate a running network of the real b134e3c, 3e8063d, 52d8e0b and ad9a83b passed with the release binary.
 
-### On the last product commit
+### On a development build
 
-On 625ca75e, 147 of 149 cases passed, which include the scripts' variants and the four migrations. So did the 15 controls of `deployment` and `population`. Compilers and the simulator ran beside them at low priority, at a load average of
+On 625ca75e, which lies [between 0.5.0 and 0.6.0](hundred-machines.md#seventh-question), 147 of 149 cases passed, which include the scripts' variants and the four migrations. So did the 15 controls of `deployment` and `population`. Compilers and the simulator ran beside them at low priority, at a load average of
 240 to 345. **Two have no pass on that commit**, and need a quiet machine:
 
 | Script | Result |
 | --- | --- |
 | `hung_directory_costs_intact_slots` | It passed once on d998935a, and failed on 625ca75e with 1,191 of 6,000 intact slots missing in one period. Repeated under the same load, it failed 9 of 10 times there, and 5 of 5 on d998935a. Its control failed 5 of 5 too, so the daemon's thirteenth of a core was too little even without a hung file. That does not clear the daemon: in the first measured period the controls missed nothing, and 8 of those 10 runs with hung files missed 635 to 3,801 slots |
-| The same, on cores of its own | 2,726, 0 and 510 slots were missing per period, and 0, 196 and 1,371 in the control. With the rest of the machine nearly idle, 0, 152 and 859 were. So it **fails on the release**, and a thirteenth of a core here is too little for 12,000 slots in 20 s. ad9a83b could not be compared, because the ported script passes a new option |
+| The same, on cores of its own | 2,726, 0 and 510 slots were missing per period, and 0, 196 and 1,371 in the control. With the rest of the machine nearly idle, 0, 152 and 859 were. So it **fails on 625ca75e**, and a thirteenth of a core here is too little for 12,000 slots in 20 s. ad9a83b could not be compared, because the ported script passes a new option |
 | `oversized_summary_page_aborts` | Inconclusive three times, because the Python coalition signed too slowly to fill one page. It passed on d998935a, and its variant `--below-abort` passed on both |
 
 Two more cases first had an error of the harness, and passed after its repair. In separate PID namespaces, two runs of `mount_point_with_space` derived the same user, and so shared one limit on tasks.

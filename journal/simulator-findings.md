@@ -185,9 +185,9 @@ That bounds the rate only to about 1 in 1,500.
 
 The simulator still has no slot with a tuple commitment, no coalition and no restart beside a committee change, no `.period` record that reveals a backup, and no unlimited grace.
 
-## The final run of version 5
+## A long run of version 5
 
-We stopped this run after 47,218 of the intended 100,000 schedules, for lack of CPU time: 39,004 without and 8,214 with committee changes. Eleven failed. Of the three that the table lacks, 1500006965 and 1500007235 failed `memory`, and pass with the
+This run was of a development build after 0.5.0. We stopped it after 47,218 of the intended 100,000 schedules, for lack of CPU time: 39,004 without and 8,214 with committee changes. Eleven failed. Of the three that the table lacks, 1500006965 and 1500007235 failed `memory`, and pass with the
 corrected limit. **500036203 still fails `memory`**, by 0.9%, and has not been diagnosed or stored.
 
 These seeds failed in the runs from 500,000,000 and, with committee changes, from 1,500,000,000. None was a safety failure of the product, which was not changed. Each schedule is stored.

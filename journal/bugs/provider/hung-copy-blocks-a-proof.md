@@ -1,6 +1,6 @@
 # A hung copy of a summary blocked the proof of an intact file
 
-**Found by** the [review of release 0.5.0](../../review-release-5.md), by reading, and reproduced with real daemons. The [protection of tuple summaries](one-loss-destroys-tuple-summaries.md) had introduced it.
+**Found by** the [review of the first changes after release 0.5.0](../../review-release-5.md), by reading, and reproduced with real daemons. The [protection of tuple summaries](one-loss-destroys-tuple-summaries.md) had introduced it, so no release has it.
 
 **Cause.** Without a stored summary, a request looked in the directories above its file, and repeated each read until it returned. Those include the slot directory's `.proofledger/`, which the request had just given up as hung.
 So after the loss of the state directory, one hung summary had its slot slashed in every period. A commitment does not show its kind, so that hit keyed slots too, which the daemon had earlier hashed and proved.
