@@ -28,7 +28,7 @@ An [earlier run without it](fewer-messages.md#slow-authors) had seemed no better
 | None, on the later code | 672 | 689 | |
 | **5. 80 ms over the upper quartile, and at most a quarter avoided in total** | **642; 678; 681** | **612; 655; 682** | 708 |
 
-Rules 3 to 5 also have the check of a second region, which is described below. No run refused more than one challenge. [The patch](../experiments/slow-validator-rules.patch) has rules 3 and 4, and applies to e03d177b.
+Rules 3 to 5 also have the check of a second region, which is described below. No run refused more than one challenge. [The patch](../experiments/slow-validator-rules.patch) has rules 3 and 4, and applies to d998935a.
 
 - **Rule 2 is harmful.** A neighbor that is slow because it has taken over the evidence is avoided in turn, and its queue no longer stops that. In both valid runs of `starved-double` with rule 3, even Frankfurt's p99 rose from about 300 to over 700 ms.
 - **A limit per window is not enough.** An avoided validator is no longer measured, so the next window finds another. Rule 5 limits the total, so the others carry at most a third more on average.

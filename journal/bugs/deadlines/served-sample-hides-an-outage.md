@@ -6,7 +6,7 @@
 
 **Fix.** Failed probes count if either sample has a silent member. The majority is judged by one sample: the current one once over half as much of it has been heard as of the previous one, which stands in until then.
 
-My first fix let each sample show an outage by itself, and I listed its cost as acceptable: a provider that has given up most slots, and is then killed, pauses everybody. The same tester showed that with real daemons minutes later, and proposed the present rule.
+My first fix let each sample show an outage by itself, and I listed its cost as acceptable: a provider that has given up most slots, and is then killed, pauses everybody. The model that had found the bug showed that with real daemons minutes later, and proposed the present rule.
 
 **Cost.** One sample is noisier than two. If 40% of all slots die at once, a pause has a probability of about 1% instead of 0.05% (computed).
 

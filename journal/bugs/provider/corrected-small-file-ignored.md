@@ -4,7 +4,7 @@
 
 **Cause.** Each hash of the unchanged wrong file multiplied its delay by 4, up to 450 s, and the new version inherited that delay.
 
-**Fix.** The delay of the next version grows only with the first hash of each version. A file that keeps changing backs off as before. My first version counted every failed read as a new version, and a second tester got the same slash from a file with the wrong owner.
+**Fix.** The delay of the next version grows only with the first hash of each version. A file that keeps changing backs off as before. My first version counted every failed read as a new version, and a second model that tested it got the same slash from a file with the wrong owner.
 
 **Cost.** None measured.
 

@@ -5,7 +5,7 @@
 **Cause.** The download lane gave four workers to one path before the first had timed out. A proof that returned from an intact range then cleared the path's record, so four more followed.
 
 **Fix.** The download jobs of a path run one at a time, and none starts while an earlier one has left a killed worker. So downloads add no stalled worker to the one that a dead file's proof would cost.
-My first version held the permit until that worker exited. A tester showed that one lost read then blocked a provable file's downloads for good. Now a proof that returns admits the next download, twice at most, so a file with dead ranges costs up to three workers.
+My first version held the permit until that worker exited. A model that tested it showed that one lost read then blocked a provable file's downloads for good. Now a proof that returns admits the next download, twice at most, so a file with dead ranges costs up to three workers.
 The permit is per volume, so a new mount gets a new one. Downloads from a coarse summary also stay in the download lane, where they yield to responses.
 
 Allowing further workers while the volume has spare ones would have kept the rate, but lowers the documented tolerance by three workers, because the task limit shows only when a fork fails.

@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 | --- | --- |
-| Compare inode, size and mtime, as suggested | It misses a copy with preserved times, and the tester's untried lead: a lost file whose stand-in shares its first extent |
+| Compare inode, size and mtime, as suggested | It misses a copy with preserved times, and a case that its finder had not tried: a lost file whose stand-in shares its first extent |
 | Keep the descriptor | It ties a worker to a slow client, and an overwrite in place still leaks |
 | **Verify each part against the first extent's proof** | Chosen. The proof already has the top node of each part, and the client runs the same function |
 
