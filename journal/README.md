@@ -26,5 +26,5 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | Disk | [block log](block-log.md), [segmented snapshots](segmented-snapshots.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [fetching fragments](fragment-fetching.md), [a pipelined backfill](backfill-pipeline.md), [a damaged history](history-damage.md), [an archive](history-archive.md) |
 | Clients | [the sending policy](client-policy.md), [its copies](client-copies.md), [a final receipt](final-receipt.md) and [its independent test](review-final-receipt.md), [its balance](client-balance.md) and [its fallback](client-fallback.md), [a client that lacks CPU](client-local-delay.md), [few connections](client-connections.md), [following addresses](client-addresses.md), [spreading proofs](proof-spreading.md), [heartbeats](client-heartbeats.md), [restarts](client-restarts.md), [a window per connection](connection-window.md), [confirming session](confirming-session.md), [congestion](client-congestion.md)†, [provider daemon](provider-agent.md), [its disk scheduler](provider-disk-scheduler.md), [hung files](provider-hung-files.md), [worker processes](provider-workers.md), [copies of a file](provider-copies.md), [a thousand daemons](provider-daemons.md), [a slow censor](slow-censor.md)†, [challenge failover](challenge-failover.md), [volumes](provider-volumes.md), [limits on offers](provider-slot-limits.md) |
 | Interfaces | [One way to read](one-way-to-read.md), [API limits](api-limits.md), [client isolation](client-isolation.md) and [shares](client-shares.md) with [their audit](share-audit.md) and [open limits](share-limits.md), [event streams](api-streams.md), [explorer](explorer.md) and [its refresh](explorer-refresh.md), [its alerts and lists](explorer-alerts-and-lists.md), [deployment](deployment.md), [stale answers](stalls-and-stale-answers.md), [verifying slashes](verifying-slashes.md), [CSV input](csv-input.md), [commands at scale](commands-at-scale.md), [unknown results](unknown-results.md), [billing queries](billing-queries.md), [admitting TLS handshakes](tls-handshake-admission.md) |
-| Testing | [consensus](consensus-tests.md), [simulator](simulator-design.md), [its attackers](simulator-attackers.md), [its epochs](simulator-epochs.md), [its restarts](simulator-restarts.md), [its streams](simulator-streams.md), [its scenarios](simulator-scenarios.md), [its speed](simulator-speed.md) and [its findings](simulator-findings.md), [load generator](load-generator.md), [the check of postponements](deadline-check.md), [regional clients](regional-clients.md), [history checker](history-checker.md), [random workloads](random-workloads.md), [fuzzing](fuzzing.md), [the reproduction scripts](reproduction-scripts.md), [audit](audit.md), [the record check of version 5](record-check.md), reviews of [consensus](review-consensus.md), [version 2](review-version-2.md), [version 3](review-version-3.md), [the tests of version 4](review-version-4-tests.md), [the changed tests and the streams of version 5](review-flow-control.md), [the later streams and changed tests](review-streams-and-changed-tests.md), [the restarts](review-restarts.md) and [receipts](review-receipts.md), [reliability](test-reliability.md), [the time of CI](ci-time.md), [executing the guides](guide-runner.md), [one guide per role](role-guides.md) and [a newcomer's attempt](review-newcomer.md), [separate clients and unprivileged faults](separate-clients.md), [a review of the first changes after 0.5.0](review-release-5.md) |
+| Testing | [consensus](consensus-tests.md), [simulator](simulator-design.md), [its attackers](simulator-attackers.md), [its epochs](simulator-epochs.md), [its restarts](simulator-restarts.md), [its streams](simulator-streams.md), [its scenarios](simulator-scenarios.md), [its speed](simulator-speed.md) and [its findings](simulator-findings.md), [load generator](load-generator.md), [the check of postponements](deadline-check.md), [regional clients](regional-clients.md), [history checker](history-checker.md), [random workloads](random-workloads.md), [fuzzing](fuzzing.md), [the reproduction scripts](reproduction-scripts.md), [audit](audit.md), [the record check of version 5](record-check.md), reviews of [consensus](review-consensus.md), [version 2](review-version-2.md), [version 3](review-version-3.md), [the tests of version 4](review-version-4-tests.md), [the changed tests and the streams of version 5](review-flow-control.md), [the later streams and changed tests](review-streams-and-changed-tests.md), [the restarts](review-restarts.md) and [receipts](review-receipts.md), [reliability](test-reliability.md), [open weaknesses](open-test-weaknesses.md), [the time of CI](ci-time.md), [executing the guides](guide-runner.md), [one guide per role](role-guides.md) and [a newcomer's attempt](review-newcomer.md), [separate clients and unprivileged faults](separate-clients.md), [a review of the first changes after 0.5.0](review-release-5.md) |
 | Structure | [preparing for epochs](restructuring.md), [follower and proposer](follower-and-proposer.md), [following a restart](following-a-restart.md), [changing the committee](committee-changes.md) and [its independent test](review-committee.md) |
