@@ -66,7 +66,6 @@ impl ReplayedLog {
     ) -> Result<Self> {
         let mut blocks = add_parent_digests(std::mem::take(&mut contents.blocks));
         let DirectoryContents { handovers, snapshot, commits, cutoffs, .. } = &contents;
-        let chain = network.build_chain(handovers)?;
         let mut replayer = Replayer::new(network, handovers, snapshot.as_ref())?;
         let snapshot_order = replayer.sequence.payloads.clone();
         let commit_digests = hash_commit_chain(&replayer.sequence.commits, commits)?;
@@ -81,14 +80,28 @@ impl ReplayedLog {
                 break;
             }
         }
+        let mut damage = contents.damage.clone();
+        let mut handovers = handovers.clone();
+        // A node stores the handover of a second history before it finds the fork.
+        let epoch_index = replayer.epoch().index().to_usize();
+        if let Some(next) = handovers.get(epoch_index).map(|next| &next.certified.checkpoint)
+            && next.get_stated_identity().is_some()
+            && next.get_restart().is_none()
+            && next.index <= replayer.get_checkpoint_index()
+        {
+            damage
+                .push(format!("the handover at checkpoint {} is of a second history", next.index));
+            handovers.truncate(epoch_index);
+        }
+        let chain = network.build_chain(&handovers)?;
         let certified = find_newest_certified(&replayer, &blocks, certificates)
             .or(snapshot.as_ref().map(|snapshot| snapshot.certified.clone()));
         if let Some(certified) = &certified {
             replayer.add_certified(certified)?;
         }
 
-        let (mut damage, mut shown_index) = (contents.damage.clone(), CheckpointIndex(0));
-        if !damage.is_empty() {
+        let mut shown_index = CheckpointIndex(0);
+        if !contents.damage.is_empty() {
             let carried = iter_carried_certificates(&blocks, chain.latest_epoch().config());
             let later = carried.filter(|it| it.index > replayer.get_checkpoint_index());
             let authentic = later.filter(|certificate| certificate.verify(&chain).is_ok());
@@ -125,7 +138,7 @@ impl ReplayedLog {
         let export = Export {
             chain_id: chain.id(),
             validator: contents.validator,
-            handovers: handovers.clone(),
+            handovers,
             certified,
             commit_index: commit_digests.keys().next_back().copied().unwrap_or_default(),
             blocks,

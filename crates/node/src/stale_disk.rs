@@ -44,6 +44,13 @@ pub(crate) fn correct_migration_advice<T>(
     Err(error.into())
 }
 
+/// After a failure the old stamp stays.
+fn replace_stamp(storage: &Storage) {
+    if let Err(error) = storage.write_stamp() {
+        debug!(%error, "cannot replace the stamp of the data directory");
+    }
+}
+
 /// Writes the position record and the stamp, while the data directory is the validator's current one.
 pub(crate) struct DiskRecorder {
     storage: Arc<Storage>,
@@ -105,15 +112,13 @@ impl DiskRecorder {
         }
     }
 
-    /// Returns the body of a thread that replaces the stamp. After a failure the old one stays valid.
+    /// Returns the body of a thread that replaces the stamp.
     pub fn build_stamp_writer(&self) -> impl Fn() -> anyhow::Result<()> + use<> {
         let (storage, is_copy) = (self.storage.clone(), self.is_copy.clone());
         move || {
             loop {
-                if !is_copy.load(Relaxed)
-                    && let Err(error) = storage.write_stamp()
-                {
-                    debug!(%error, "cannot replace the stamp of the data directory");
+                if !is_copy.load(Relaxed) {
+                    replace_stamp(&storage);
                 }
                 std::thread::sleep(STAMP_INTERVAL);
             }
@@ -139,7 +144,8 @@ impl DiskRecorder {
         }
         sync_commands(commands)?;
         // From then on, the log itself says whether the validator may sign.
-        if sets_floor {
+        if sets_floor && self.is_copy.load(Relaxed) {
+            replace_stamp(&self.storage);
             self.is_copy.store(false, Relaxed);
         }
         if !self.is_copy.load(Relaxed) {

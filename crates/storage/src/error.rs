@@ -59,6 +59,10 @@ pub enum StorageError {
     #[error("{} is damaged: {cause}. Copy the data directory again, or use another survivor's. If there is \
          none, start its node once, which keeps the intact records", path.display())]
     DamagedSource { path: PathBuf, cause: String },
+    #[error(
+        "{cause}. Use another survivor, or a genesis file that has the handover to epoch {epoch}"
+    )]
+    DamagedHandover { cause: String, epoch: u64 },
     #[error("{} holds a history that an earlier recovery abandoned; use another survivor", .0.display())]
     AbandonedSource(PathBuf),
     #[error("{} exists, but the replaced files need that name; move it away", .0.display())]

@@ -17,7 +17,7 @@ use crate::abandoned::is_kept_directory;
 use crate::cutoffs::read_cutoffs;
 use crate::directory::{Directory, HISTORY_FILE, SNAPSHOT_EXTENSION, list_entries};
 use crate::error::{Result, access_history, access_path, report_corruption};
-use crate::handovers::read_handovers;
+use crate::handovers::read_intact_handovers;
 use crate::import::has_plan;
 use crate::log::{Log, LogPosition};
 use crate::pending_restart::read_pending_restart;
@@ -75,7 +75,9 @@ impl StoppedDirectory {
             && let Some(PendingRestart { record, .. }) = read_needed_restart(current)?
         {
             applied_checkpoint.get_or_insert(record.checkpoint.clone());
-            if find_handover(&read_handovers(current)?, &record.checkpoint).is_some() {
+            let handovers =
+                read_intact_handovers(current, &chain.genesis().handovers, &mut Vec::new())?;
+            if find_handover(&handovers, &record.checkpoint).is_some() {
                 break;
             }
             let name = get_kept_name(record.checkpoint.get_incarnation().generation);
@@ -118,7 +120,8 @@ impl StoppedDirectory {
         let mut contents = DirectoryContents { applied_generation, ..DirectoryContents::default() };
         let Some((directory, validator)) = &self.state else { return Ok(contents) };
         contents.validator = *validator;
-        contents.handovers = read_handovers(directory)?;
+        contents.handovers =
+            read_intact_handovers(directory, &chain.genesis().handovers, &mut contents.damage)?;
         contents.cutoffs = read_cutoffs(directory)?;
         contents.read_newest_snapshot(directory)?;
 

@@ -22,8 +22,9 @@ pub enum FatalError {
     #[error("stored commit {0} does not continue the commit before it")]
     BrokenCommitChain(CommitIndex),
     #[error(
-        "commit {0} of more than 1/3 of stake does not continue this validator's commits; \
-         the chain has forked, or this data directory is from another run of it"
+        "FORK: commit {0} of more than 1/3 of stake does not continue this validator's commits; the \
+         chain has forked, or this data directory is from another run of it. Keep the directory, and \
+         follow docs/guides/recovery.md"
     )]
     ForkedCommit(CommitIndex),
     #[error(

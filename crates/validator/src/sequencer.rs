@@ -168,6 +168,9 @@ impl<Ticket> Sequencer<Ticket> {
     /// recovers as after a lost disk, even if it restarts meanwhile.
     pub fn mark_disk_as_lost(&mut self, now: Duration) {
         self.distrust_disk();
+        if let Some(standby) = &mut self.standby {
+            standby.has_signing_floor = false;
+        }
         self.follower.store_signing_floor(now, None);
     }
 
@@ -177,7 +180,7 @@ impl<Ticket> Sequencer<Ticket> {
             proposer.mark_disk_as_lost();
         }
         if let Some(standby) = &mut self.standby {
-            standby.has_signing_floor = false;
+            standby.is_distrusted = true;
         }
     }
 

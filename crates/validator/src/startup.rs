@@ -150,6 +150,7 @@ fn restore_node<Ticket>(
                 admission,
                 ledger,
                 has_signing_floor,
+                is_distrusted: false,
                 next_readiness_at: now,
             });
         }

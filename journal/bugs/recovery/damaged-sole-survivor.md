@@ -15,6 +15,6 @@ and the commit rule decides more from the intact blocks, so a damaged commit rec
 
 **Cost.** A damaged directory is read whole. After a damaged length, records above 16 KiB are skipped until a smaller one is found, because otherwise most offsets of a payload would cost a checksum of the segment.
 
-**What remains.** A damaged `identity` or handover file, and a segment of state that both snapshots share once the log is pruned.
+**What remains.** A damaged `identity` file, a damaged handover that the genesis file lacks, and a segment of state that both snapshots share once the log is pruned.
 
-**Tests.** `sole_survivor_with_a_damaged_log_continues_the_chain`, `log_replaces_damaged_snapshots_unless_it_is_lost_too` and `damaged_file_is_named_and_left_unchanged`, which replaces a test that asserted the refusal.
+**Tests.** `sole_survivor_with_a_damaged_log_continues_the_chain`, `log_replaces_damaged_snapshots_unless_it_is_lost_too` and `damaged_file_is_named_and_left_unchanged`, which replaces a test that asserted the refusal. A second model found that a damaged handover file still had that effect: `genesis_file_replaces_a_damaged_handover_of_the_only_survivor`.

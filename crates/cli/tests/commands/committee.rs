@@ -248,6 +248,19 @@ fn candidate_joins_after_a_recovery_and_its_key_runs_no_observer() {
 }
 
 #[test]
+fn candidate_on_a_copied_directory_joins_without_a_recovery() {
+    let mut network = Network::start_with_candidate();
+    let candidate = network.devnet.get_validator(CANDIDATE);
+    candidate.back_up_data("moved").and_then(|()| candidate.roll_back_data("moved")).unwrap();
+    candidate.start().unwrap();
+    network.wait_for_log(CANDIDATE, "the data directory is a copy");
+    network.propose_committee("--add validator-4/validator.public.json");
+    network.wait_until_ready(CANDIDATE);
+    let log = std::fs::read_to_string(network.devnet.get_validator(CANDIDATE).get_log_file());
+    assert!(!log.unwrap().contains("empty or stale"));
+}
+
+#[test]
 fn validator_that_was_absent_at_its_removal_learns_that_it_has_left() {
     let mut network = Network::start_with(ProofScheme::Token, |config| {
         config.parameters.min_round_interval_ms = 10;

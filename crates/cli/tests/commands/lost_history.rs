@@ -143,6 +143,23 @@ fn recovery_exceeds_the_generation_of_the_genesis_file_and_of_a_period_record() 
 }
 
 #[test]
+fn genesis_file_replaces_a_damaged_handover_of_the_only_survivor() {
+    let mut network = Network::start_with_backup();
+    network.change_epoch("propose-committee --set-stake 0=2");
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    let name = "validator-0/data/0000000001.handover";
+    let mut bytes = network.directory.read_file(name);
+    bytes[20] ^= 1;
+    network.directory.write_file(name, bytes);
+    network.devnet.validators_mut()[1..].iter_mut().for_each(|it| it.wipe_data().unwrap());
+    network
+        .directory
+        .assert_error(RECOVER_COMMAND, "a genesis file that has the handover to epoch 1");
+    network.directory.write_file("genesis.json", network.directory.read_file("updated.json"));
+    network.recover_stopped("--abandon-checkpoint 1000000");
+}
+
+#[test]
 fn genesis_file_follows_a_recovery_that_abandons_a_parameter_change() {
     let mut network = Network::start_with_backup();
     network.change_epoch("propose-parameters --set slash_amount=150");

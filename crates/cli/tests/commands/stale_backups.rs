@@ -223,10 +223,13 @@ fn moved_directories_continue_once_their_stamps_are_deleted() {
         ValidatorId(3) => Ok(()),
         _ => Ok(std::fs::remove_file(validator.get_data_directory().join("creation.stamp"))?),
     });
-    let stamp_file = network.devnet.get_validator(ValidatorId(3)).get_data_directory();
-    let stamp_file = stamp_file.join("creation.stamp");
-    let stamp = std::fs::read(&stamp_file).unwrap();
-    wait_until(|| std::fs::read(&stamp_file).unwrap() != stamp);
+    // Its own block shows that the end of its recovery is synced.
+    let round = network.directory.query_json("status")["consensus"]["round"].as_u64();
+    wait_until(|| {
+        let response = network.fetch_response(0, "/v1/validators");
+        let peers = response.split_once("\r\n\r\n").unwrap().1;
+        serde_json::from_str::<Value>(peers).unwrap()[3]["round"].as_u64() > round
+    });
     kill_validators(&mut network);
     network.devnet.validators_mut()[1..].iter_mut().for_each(|it| it.start().unwrap());
     network.wait_for_readiness(3, "200 OK");

@@ -289,3 +289,36 @@ fn recovery_can_follow_a_restart_at_any_of_its_steps() {
         cluster.restart_with(&cluster.prepare(Recovery, &[SURVIVOR]).unwrap(), ALL);
     });
 }
+
+/// A node stores such a handover before it finds the fork.
+#[test]
+fn handover_of_a_second_history_is_left_out() {
+    let mut cluster = start_cluster();
+    cluster.stop_all();
+    let images = [1, 2, 3].map(|index| cluster.take_backup(index));
+    ALL.iter().for_each(|&index| cluster.start_validator(index));
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period > 3);
+    cluster.stop_all();
+    for (index, image) in (1..).zip(images) {
+        cluster.restore_backup(index, image);
+        cluster.start_validator(index);
+    }
+    cluster.run_until(|cluster| cluster.get_phase(1) == api::NodePhase::Ready);
+    let (protocol_version, first_period) = (TEST_PROTOCOL_VERSION, 0);
+    let upgrade = MarketOperation::ScheduleUpgrade { protocol_version, first_period };
+    cluster.submit_and_wait(1, cluster.sign_operation(0, upgrade));
+    cluster.run_until(|cluster| {
+        !cluster.get_validator(1).storage.read_handovers().unwrap().is_empty()
+    });
+    let handover = cluster.get_validator(1).storage.read_handovers().unwrap().remove(0);
+    cluster.stop_all();
+    cluster.start_validator(SURVIVOR);
+    let command = proofledger_validator::LogCommand::SaveHandover(handover.into());
+    cluster.get_validator(SURVIVOR).writer.execute([command]).unwrap();
+    cluster.lose_other_disks();
+
+    let bundle = cluster.prepare(Recovery, &[SURVIVOR]).unwrap();
+    assert!(bundle.prepared.damage[0].contains("second history"));
+    assert!(bundle.get_base().period > 3);
+    cluster.restart_with(&bundle, ALL);
+}

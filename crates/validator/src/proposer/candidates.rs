@@ -17,12 +17,12 @@ const MAX_LAG_COMMITS: u64 = 20;
 impl<Ticket> Proposer<Ticket> {
     /// Returns the proposer of a validator that `follower`'s new epoch is the first to include.
     pub fn join_committee(standby: Standby, follower: &Follower, now: Duration) -> Self {
-        let Standby { config, admission, ledger, has_signing_floor, .. } = standby;
+        let Standby { config, admission, ledger, has_signing_floor, is_distrusted, .. } = standby;
         let mempool = Mempool::new(follower.epoch().clone(), get_member_index(follower), ledger);
         // The disk is unconfirmed, as at any start, because it could be a backup of one that has signed.
         let mut proposer =
             Self::new(config, follower, admission, mempool, VoteOutbox::default(), now);
-        if !has_signing_floor {
+        if !has_signing_floor || is_distrusted {
             proposer.recovery.restore_disk_state(follower.consensus(), None);
         }
         proposer.pacing.restart_rounds(follower.consensus().commit_state().leader_round());
@@ -39,6 +39,7 @@ impl<Ticket> Proposer<Ticket> {
     pub fn leave_committee(self) -> Standby {
         Standby {
             ledger: self.admission.ledger().clone(),
+            is_distrusted: false,
             has_signing_floor: !self.recovery.is_disk_lost(),
             next_readiness_at: Duration::ZERO,
             config: self.config,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofledger_ledger::SharedLedger;
+use proofledger_types::Round;
 use proofledger_types::api::{Membership, NodePhase};
 
 use super::Sequencer;
@@ -23,6 +24,8 @@ pub(crate) struct Standby {
     pub ledger: SharedLedger,
     /// The directory shows that the key has signed nothing in a later epoch than the log's.
     pub has_signing_floor: bool,
+    /// The directory may be a backup from before the key has joined, until the candidate is ready.
+    pub is_distrusted: bool,
     pub next_readiness_at: Duration,
 }
 
@@ -112,6 +115,10 @@ impl<Ticket> Sequencer<Ticket> {
             self.standby.as_mut().filter(|it| is_ready && now >= it.next_readiness_at)
         {
             standby.next_readiness_at = now + READINESS_INTERVAL;
+            // It has caught up, and no handover names its key, so it can have signed nothing.
+            if std::mem::take(&mut standby.is_distrusted) {
+                self.follower.store_signing_floor(now, Some(Round(0)));
+            }
             let committed = self.follower.consensus().commit_state().index();
             let evaluated = committed - self.follower.evaluation().len() as u64;
             self.follower.broadcast_message(PeerMessage::Readiness(evaluated));
