@@ -38,7 +38,7 @@ fn damaged_file_is_named_and_left_unchanged() {
         match name {
             // A restart needs none of these.
             "history.checksums" | "0000000000.synced" | "creation.stamp" => continue,
-            "0000000010.snapshot" | "0000000001.state" => continue,
+            "0000000010.snapshot" | "0000000001.state" | "outage-history" => continue,
             "history.redb" => damaged = flip_digests(&bytes, checkpoint.previous_digest),
             _ if name.ends_with(".segment") => damaged[20] ^= 1,
             _ => *damaged.last_mut().unwrap() ^= 1,

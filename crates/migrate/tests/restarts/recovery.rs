@@ -297,7 +297,7 @@ fn handover_of_a_second_history_is_left_out() {
     cluster.stop_all();
     let images = [1, 2, 3].map(|index| cluster.take_backup(index));
     ALL.iter().for_each(|&index| cluster.start_validator(index));
-    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period > 3);
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period > 4);
     cluster.stop_all();
     for (index, image) in (1..).zip(images) {
         cluster.restore_backup(index, image);
