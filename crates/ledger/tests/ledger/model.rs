@@ -5,6 +5,7 @@ mod challenges;
 mod lifecycle;
 mod offers;
 mod pause;
+mod proposals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use self::pause::ModelPause;
 use crate::harness::{SEED, StreamState, derive_commit_digest};
 
 struct ModelPeriod {
+    parameters: Parameters,
     seed: Digest,
     owners: Vec<Option<ProviderId>>,
     quotas: Vec<u32>,
@@ -56,6 +58,12 @@ pub struct ModelRecord {
 #[derive(Default)]
 pub struct Model {
     parameters: Parameters,
+    /// The pending parameters, and their first period.
+    proposal: Option<(Parameters, Period)>,
+    /// What must cover a slot. While a period opens, it is the greater amount of that and the closed one.
+    covering_amount: Amount,
+    /// The last checkpoint that has ended an epoch.
+    closing_index: CheckpointIndex,
     round: Round,
     deadline_round: Round,
     settled_round: Round,
@@ -130,12 +138,16 @@ impl Model {
         }
         self.finish_pause_commit();
         self.seed_challenges();
-        self.apply_certificate(certified_index);
+        self.apply_certificate(certified_index.max(self.closing_index));
         self.take_next_seed();
         let last_round = self.records.last().map_or(Round(0), |record| record.round);
         for crossed_round in Round::iter(last_round + 1..=round) {
             if self.is_checkpoint_round(crossed_round) || crossed_round == self.deadline_round {
                 self.emit_checkpoint(crossed_round);
+                if self.closing_index == self.records.len() as u64 {
+                    self.start_epoch();
+                    break;
+                }
             }
         }
     }
@@ -283,7 +295,8 @@ impl Model {
                 .all(|slash| (slash.slot, slash.period) != (miss.slot, miss.period))
             {
                 let collateral = &mut self.collateral[miss.provider.to_usize()];
-                let amount = self.parameters.slash_amount.min(*collateral);
+                let amount =
+                    self.periods[miss.period as usize].parameters.slash_amount.min(*collateral);
                 *collateral -= amount;
                 self.slashes.push(Slash {
                     sequence: self.slashes.len() as u64,
@@ -360,6 +373,7 @@ impl Model {
         if let Some(seed) = next_seed.filter(|_| closed_period.is_some()) {
             self.deadline_round = round;
             self.open_period(seed, CheckpointIndex(checkpoint));
+            self.close_epoch(CheckpointIndex(checkpoint), closed_round);
         }
         let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
         let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();
@@ -391,6 +405,9 @@ impl Model {
     }
 
     fn open_period(&mut self, seed: Digest, opening_index: CheckpointIndex) {
+        let due = self.find_due_parameters(self.periods.len() as Period);
+        let parameters = due.unwrap_or(&self.parameters).clone();
+        self.covering_amount = parameters.slash_amount.max(self.parameters.slash_amount);
         self.schedule_accepted_offers();
         self.schedule_due_releases();
         for (provider, amount) in self.pending_deposits.drain(..) {
@@ -399,6 +416,7 @@ impl Model {
         let owners = (0..self.slot_count).map(|slot| self.take_next_owner(slot)).collect();
         let (quotas, proved) = (self.quotas.clone(), BTreeSet::new());
         self.periods.push(ModelPeriod {
+            parameters,
             seed,
             owners,
             quotas,
@@ -427,6 +445,7 @@ impl Model {
             .iter()
             .rev()
             .take_while(|period| period.owners.get(slot) == Some(&Some(owner)))
+            .take_while(|period| period.parameters.eviction_miss_count > 0)
             .take_while(|period| !period.proved.contains(&slot));
         let is_evicted = (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
         self.eviction_count += usize::from(is_evicted);

@@ -21,6 +21,8 @@ struct History {
     earlier_bodies: Vec<SubmissionBody>,
     /// Whether the authority uses `set_withdrawn_total`.
     sets_totals: bool,
+    /// Whether it proposes parameters, so that epochs end.
+    changes_parameters: bool,
 }
 
 struct RandomCommit {
@@ -56,7 +58,8 @@ impl History {
         registry.providers[0].collateral = Amount(1050);
         registry.customers[1].challenge_quota = 1;
         let harness = Harness::new(parameters, registry);
-        Self { rng, harness, earlier_bodies: Vec::new(), sets_totals: seed.is_multiple_of(2) }
+        let (sets_totals, changes_parameters) = (seed.is_multiple_of(2), false);
+        Self { rng, harness, earlier_bodies: Vec::new(), sets_totals, changes_parameters }
     }
 
     fn generate_operation(&mut self, slot: SlotId, provider: ProviderId) -> MarketOperation {
@@ -187,6 +190,9 @@ impl History {
         let reveal = self.harness.is_revealing.then(|| self.harness.sign_reveal(round).share);
         self.vary_streams();
         let output = self.harness.commit_payloads(round, &payloads);
+        if output.next_epoch.is_some() {
+            self.harness.start_next_epoch();
+        }
         RandomCommit {
             round,
             payloads,
@@ -255,8 +261,8 @@ fn ledger_agrees_with_the_naive_model() {
     let (mut acceptance_count, mut release_count) = (0, 0);
     let (mut limited_count, mut backlog_rounds) = (0, 0);
     let mut effect_counts = BTreeMap::<_, u32>::new();
-    for seed in 0..SEED_COUNT {
-        let mut history = History::new(seed);
+    for seed in 0..2 * SEED_COUNT {
+        let mut history = History { changes_parameters: seed >= SEED_COUNT, ..History::new(seed) };
         let mut model = Model::new(&history.harness.chain, &history.harness.registry);
         for _ in 0..COMMIT_COUNT {
             let (commit, record_count) = (history.commit_next_round(), model.records.len());
@@ -287,7 +293,7 @@ fn ledger_agrees_with_the_naive_model() {
     }
     assert_eq!(
         effect_counts.values().filter(|&&count| count > 10).count(),
-        10,
+        12,
         "{effect_counts:?}"
     );
     assert!(limited_count > 20 && backlog_rounds > 20, "{limited_count}, {backlog_rounds}");

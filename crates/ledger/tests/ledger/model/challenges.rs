@@ -20,6 +20,8 @@ pub struct ModelChallenge {
     earliest_deadline_round: Option<Round>,
     covering_index: Option<CheckpointIndex>,
     announcement: Option<Announcement>,
+    /// The rounds from the next announcement to the deadline.
+    window_rounds: u64,
     pub is_open: bool,
 }
 
@@ -62,6 +64,7 @@ impl Model {
             earliest_deadline_round: None,
             covering_index: None,
             announcement: None,
+            window_rounds: response_window_rounds,
             is_open: true,
         });
         Some(())
@@ -112,8 +115,10 @@ impl Model {
     pub(super) fn seed_challenges(&mut self) {
         let unseeded = self.challenges.iter().filter(|entry| entry.seed.is_none());
         let last_end = unseeded.map(|entry| entry.interval_end).fold(self.round, Round::max);
-        let (earliest_deadline, seed) =
-            (self.find_response_deadline(last_end), self.compute_seed("opening"));
+        let (earliest_deadline, seed) = (
+            self.find_checkpoint_round(last_end + self.parameters.response_window_rounds),
+            self.compute_seed("opening"),
+        );
         for index in 0..self.challenges.len() {
             let first_seed = self.challenges[self.challenges[index].get_first().to_usize()].seed;
             let entry = &mut self.challenges[index];
@@ -139,20 +144,33 @@ impl Model {
         if age >= 8 && age * self.parameters.checkpoint_interval_rounds >= 80 {
             return;
         }
-        let announcement = Announcement {
-            deadline_round: self.find_response_deadline(self.round),
-            saturated_rounds: self.pause.saturated_rounds,
-        };
-        for entry in &mut self.challenges {
+        let (mut previous_deadline, saturated_rounds) = (Round(0), self.pause.saturated_rounds);
+        for position in self.closed_challenge_count..self.challenges.len() {
+            let window_end = self.round + self.challenges[position].window_rounds;
+            let deadline_round = self.find_checkpoint_round(window_end).max(previous_deadline);
+            let entry = &mut self.challenges[position];
             if entry.covering_index.is_some_and(|covering_index| covering_index <= index) {
-                entry.announcement.get_or_insert(announcement);
+                let announcement = Announcement { deadline_round, saturated_rounds };
+                previous_deadline = entry.announcement.get_or_insert(announcement).deadline_round;
             }
         }
     }
 
-    fn find_response_deadline(&self, start_round: Round) -> Round {
+    /// Lets the certificate of the epoch's last checkpoint `index` announce the rest of each window.
+    pub(super) fn suspend_challenges(&mut self, index: CheckpointIndex, closed_round: Round) {
+        for position in self.closed_challenge_count..self.challenges.len() {
+            if let Some(deadline_round) = self.get_deadline(&self.challenges[position]) {
+                let entry = &mut self.challenges[position];
+                entry.window_rounds = deadline_round.saturating_sub(closed_round);
+                (entry.announcement, entry.covering_index) = (None, Some(index));
+            }
+        }
+    }
+
+    /// Returns the first regular checkpoint round from `min_round` on.
+    fn find_checkpoint_round(&self, min_round: Round) -> Round {
         let lengths = [self.parameters.checkpoint_interval_rounds, self.parameters.period_rounds];
-        Round::iter(start_round + self.parameters.response_window_rounds..)
+        Round::iter(min_round..)
             .find(|round| lengths.iter().any(|&length| round.is_multiple_of(length)))
             .unwrap()
     }

@@ -184,6 +184,7 @@ impl Model {
             {
                 state.pending_totals.extend(totals);
             }
+            &AuthorityAction::ProposeParameters(proposal) => self.propose_parameters(proposal),
             _ => {}
         }
     }
@@ -279,7 +280,11 @@ impl Model {
             for slash in &self.slashes {
                 pairs.remove(&(slash.slot, slash.period));
             }
-            let retained_amount = self.parameters.slash_amount * pairs.len() as u64
+            let get_amount = |&(_, owed_period): &(SlotId, Period)| match owed_period == period {
+                true => self.covering_amount,
+                false => self.periods[owed_period as usize].parameters.slash_amount,
+            };
+            let retained_amount = pairs.iter().map(get_amount).sum::<Amount>()
                 + self.sum_debts(provider, &self.slashes);
             let free_amount = self.collateral[provider.to_usize()].saturating_sub(retained_amount);
             self.add_withdrawal(provider, request.amount.min(free_amount));

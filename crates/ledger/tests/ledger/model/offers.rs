@@ -40,7 +40,9 @@ impl Model {
 
     pub(super) fn sum_debts(&self, provider: ProviderId, slashes: &[Slash]) -> Amount {
         let own = slashes.iter().filter(|slash| slash.provider == provider);
-        let shortfalls = own.map(|slash| self.parameters.slash_amount - slash.amount);
+        let shortfalls = own.map(|slash| {
+            self.periods[slash.period as usize].parameters.slash_amount - slash.amount
+        });
         self.lifecycle.sum_added_debts(provider) + shortfalls.sum()
     }
 
@@ -53,8 +55,7 @@ impl Model {
     ) -> bool {
         (self.collateral[provider.to_usize()] + self.sum_deposits(provider))
             .saturating_sub(excluded_amount)
-            >= self.parameters.slash_amount * slash_count as u64
-                + self.sum_debts(provider, &self.slashes)
+            >= self.covering_amount * slash_count as u64 + self.sum_debts(provider, &self.slashes)
     }
 
     fn count_due_slashes(&self, provider: ProviderId) -> usize {
@@ -117,7 +118,7 @@ impl Model {
             && super::is_valid_token(Obligation::Proof { slot, period }, seed, slot, evidence)
             && (collateral + self.sum_deposits(provider))
                 .saturating_sub(self.lifecycle.get_requested_amount(provider))
-                >= self.parameters.slash_amount * (slot_count as u64 + 1)
+                >= self.covering_amount * (slot_count as u64 + 1)
                     + self.sum_debts(provider, &self.slashes[..reported_count])
             && let Some(entry) = self.find_offer(slot)
             && (entry.offer.provider, entry.offer.sequence) == (provider, sequence)

@@ -4,6 +4,7 @@ use proofledger_types::*;
 use rand::prelude::*;
 
 use super::{COMMIT_COUNT, History, SEED_COUNT};
+use crate::harness::SEED;
 use crate::keys::{build_authority, derive_key, derive_offline_key};
 
 impl History {
@@ -59,7 +60,16 @@ impl History {
         let (rng, status) = (&mut self.rng, self.harness.get_status());
         let current_index = self.harness.read_ledger().get_current_key_index(KeyOwner::Market);
         let market_keys = [0, 1].map(|offset| derive_key(KeyOwner::Market, current_index + offset));
+        let ledger = self.harness.read_ledger();
+        let is_proposal =
+            self.changes_parameters && ledger.get_proposal_status().parameters.is_none();
         let action = match rng.random_range(0..if self.sets_totals { 4 } else { 2 }) {
+            _ if is_proposal => AuthorityAction::ProposeParameters(ParameterProposal {
+                committee_digest: ledger.epoch().epoch_identity().committee_digest,
+                slash_amount: Some(Amount(rng.random_range(30..220))),
+                eviction_miss_count: Some(rng.random_range(0..4)),
+                provider_extent_limit: Some(rng.random_range(0..3)),
+            }),
             0 => build_authority(rng.random_range(0..4), &[1, 2, rng.random_range(2..5)]),
             1 => {
                 let key = &market_keys[usize::from(rng.random_ratio(3, 4))];
@@ -74,7 +84,10 @@ impl History {
             }
         };
         let keys = [1, 1, 2, 3, 4].map(derive_offline_key).into_iter().chain(market_keys);
-        let keys = Vec::from_iter(keys.filter(|_| rng.random_ratio(4, 5)));
+        let mut keys = Vec::from_iter(keys.filter(|_| rng.random_ratio(4, 5)));
+        let validator_seed = SEED.derive_validator_seed(ValidatorId(0));
+        keys.extend(is_proposal.then(|| validator_seed.to_signing_key()));
+        drop(ledger);
         self.harness.build_authority_operation(action, &keys)
     }
 
