@@ -14,4 +14,7 @@ The test deletes the snapshots, so that the logs are evaluated from genesis and 
 
 An older network still arrives in version 6 in its one stop. The manifest's snapshot has the format of the version that follows it.
 
+**The rolling upgrade.** An ignored test starts that network on the released binary, with two released daemons and three customers that challenge without a pause. It replaces one validator per period, by SIGTERM and SIGKILL in turn,
+one daemon before them and one after, and then schedules version 6. Nobody is slashed, and the old answers, the evidence and a new archive verify.
+
 **What version 6 changes** is in the [reference](../docs/reference/earlier-versions.md#version-5). Each rule has a flag in `ProtocolConfig`, and its test runs both versions.

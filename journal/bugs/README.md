@@ -134,7 +134,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [An acceptance that had taken effect got the final rejection `unauthorized_key`](ledger/final-rejection-of-an-effective-acceptance.md)
 - [A made-up tuple root passed every proof without the file](ledger/made-up-tuple-root.md)
 - [Old misses evicted a slot after one more](ledger/old-misses-evict-after-one.md)
-- [Four limits of the rules that stay (open)](ledger/open-rules.md)
+- [Five limits of the rules that stay (open)](ledger/open-rules.md)
 - [The market key could fill every validator's state](ledger/oversized-operations-are-retained.md)
 - [A withdrawal before a raise of `slash_amount` caused debt](ledger/withdrawal-before-a-raise-causes-debt.md)
 

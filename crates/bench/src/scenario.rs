@@ -176,6 +176,7 @@ impl Scenario {
         let (parameters, stakes) =
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
+            version: self.workload.get_genesis_version(),
             candidate_count: count_candidates(self),
             node_settings: self.workload.node.clone(),
             core_limit: self.workload.committee.cores,

@@ -221,6 +221,35 @@ fn api_outage_with_validator_restarts_causes_no_slash() {
     assert!(report["paused_rounds"].as_u64() > Some(96), "{report:#}");
 }
 
+/// Sessions build proofs without a leaf in periods 0 and 1, and must add one from period 3 on.
+#[test]
+fn upgrade_to_version_6_causes_no_slash_of_a_tuple_slot() {
+    let workload = "
+[protocol]
+proof_scheme = 'compact'
+min_round_interval_ms = 40
+period_rounds = 160
+response_window_rounds = 100
+upgrade_period = 2
+[market]
+providers = 10
+slots = 100
+slot_bytes = 2000000
+commitment_kind = 'tuple'
+[load]
+periods = 4
+stampede_rounds = 30
+deadline_margin_rounds = 100
+challenges_per_second = 20
+[cheaters]
+silent_slot_fraction = 0.05
+forged_proof_fraction = 0.05
+";
+    let report = Bench::new(workload).run_for_report("", 0);
+    assert_eq!(report["protocol_version"], 6, "{report:#}");
+    assert!(report["slashes"]["expected"].as_u64() > Some(0), "{report:#}");
+}
+
 #[test]
 fn restart_of_all_validators_near_deadline_causes_no_slash() {
     let report = run_repository_workload("restart-all", 4);

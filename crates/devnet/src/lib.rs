@@ -43,6 +43,8 @@ pub struct DevnetConfig {
     pub binary: PathBuf,
     /// Gives the keys of the validators and of the market.
     pub seed: TestnetSeed,
+    /// The protocol version of genesis.
+    pub version: proofledger_types::ProtocolVersion,
     pub parameters: Parameters,
     /// One entry per validator.
     pub stakes: Vec<Stake>,
@@ -71,6 +73,7 @@ impl DevnetConfig {
             directory: directory.into(),
             binary: binary.into(),
             seed,
+            version: proofledger_types::LATEST_PROTOCOL_VERSION,
             parameters,
             stakes,
             candidate_count: 0,
@@ -102,6 +105,7 @@ impl Devnet {
 
         let stakes = [config.stakes.clone(), vec![Stake(1); config.candidate_count]].concat();
         let mut genesis = config.seed.build_genesis(config.parameters.clone(), &stakes, registry);
+        genesis.version = config.version;
         let local_listeners = config.placement.assign_addresses(&mut genesis)?;
         if let Some(identity) = &config.api_tls {
             require_tls(&mut genesis);

@@ -1,4 +1,4 @@
-# Four limits of the rules that stay (open)
+# Five limits of the rules that stay (open)
 
 A model that wrote none of the product collected these from the documents. None was tried in code. Each has an expected failure.
 
@@ -14,3 +14,5 @@ An expiry round in the acceptance would close it, at the price of a new signed f
 
 **A signer that is over 64 s late delays the certificate beyond 10 rounds.** Waiting without a limit would keep the promise by stopping the rounds. But then faulty validators that withhold their votes, beside one honest validator whose vote is lost, would halt the chain and its receipts for good,
 where today only the certificate waits.
+
+**A pause can refuse a customer's first extent.** The limit on new openings counts its sampled challenges too. An exemption needs a rule and a change of admission's shedding, and it adds responses of 64 KiB to an overloaded network, which was not measured.

@@ -30,7 +30,7 @@ fn error_names_the_key() {
         ("committee = { validators = 4, stake = [1, 2] }", "committee.stake"),
         ("committee.stake = 'even'", "stake must be"),
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
-        ("protocol.upgrade_period = 2", "protocol.upgrade_period"),
+        ("protocol = { version = 6, upgrade_period = 2 }", "protocol.upgrade_period"),
         ("protocol.version = 4", "protocol.version"),
         ("market.daemons = 400", "market.daemons is 400"),
         ("market.daemons = 1", "market.daemons needs files"),

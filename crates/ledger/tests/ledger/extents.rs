@@ -302,3 +302,17 @@ fn extent_of_a_released_slot_is_owed_by_the_provider_of_its_period() {
     assert_eq!(harness.list_missed_challenges(), [(1, Round(230))]);
     assert_eq!(harness.list_slashes(), [(0, 1, 0)]);
 }
+
+/// The customer's own sampled challenges have used up the new openings that a pause allows.
+#[test]
+fn known_issue_pause_refuses_the_first_extent_of_a_customer() {
+    let mut harness = start_market(build_extent_parameters(8), 4, 100);
+    harness.streams.is_saturated = true;
+    let challenges = Vec::from_iter((0..16).map(|slot| build_challenge(slot, 0, Round(120))));
+    let request = build_request(0, 0, 1, 120);
+    harness.file_challenges(Round(111), &[challenges, vec![request.clone()]].concat());
+    let check = harness.check_item(&request);
+    proofledger_expected_failure::expect_failure("LimitExceeded", || {
+        assert!(matches!(check, ItemCheck::Decided(ItemResult::Filed { .. })), "{check:?}");
+    });
+}

@@ -196,10 +196,12 @@ fn recovery_continues_the_later_history_instead_of_an_abandoned_backup() {
     assert_eq!(report.counters.get(Counter::Recoveries), 2);
 }
 
-/// The committees grow from 1 to 5 or 7 members, and from 4 to 14, of which four send far-future blocks.
+/// The committees grow from 1 to 5 or 7 members, from 5 to 17, and from 4 to 14, of which four send far-future blocks.
 #[test]
 fn grown_committee_keeps_the_heap_limit_of_its_largest_size() {
-    for (seed, max_size) in [(1_500_002_557, 5), (1_500_004_655, 7), (1_500_003_766, 14)] {
+    for (seed, max_size) in
+        [(1_500_002_557, 5), (1_500_004_655, 7), (1_500_003_766, 14), (1_730_001_383, 17)]
+    {
         let schedule = load_schedule(seed);
         assert_eq!(schedule.max_heap_bytes, Schedule::new(seed, max_size).max_heap_bytes);
         run_checked(&schedule);
@@ -224,5 +226,33 @@ fn known_issue_revealed_history_pauses_the_commits_of_a_slow_bare_quorum() {
     let mut schedule = load_schedule(500_017_812);
     expect_failure("no commit followed", || drop(run_checked(&schedule)));
     schedule.capacity.cpu_bytes_per_second = None;
+    run_checked(&schedule);
+}
+
+/// An acceptance is ordered without collateral, gets `unauthorized_key` after a rotation, and then
+/// counts under the new key.
+#[test]
+fn acceptance_that_is_rejected_for_its_key_counts_only_under_another() {
+    for seed in [730_001_624, 730_002_923, 1_730_001_872] {
+        run_checked(&load_schedule(seed));
+    }
+}
+
+/// The peers keep no log, and a segment has 16 items. About one timing in seven showed it.
+#[test]
+fn partitioned_validator_catches_up_from_snapshots_of_small_segments() {
+    let schedule = load_schedule(730_010_877);
+    for seed in schedule.seed..schedule.seed + 20 {
+        run_checked(&Schedule { seed, ..schedule.clone() });
+    }
+}
+
+/// The links of 22.5 kB/s and the heap limit were sized for the one founder, whose committee grows to 8.
+#[test]
+fn known_issue_candidate_on_a_nearly_full_link_never_becomes_ready() {
+    let mut schedule = load_schedule(1_730_001_855);
+    expect_failure("epoch 0 has not ended", || drop(run_checked(&schedule)));
+    schedule.capacity.link_bytes_per_second = Some(8 * 22_500);
+    schedule.max_heap_bytes = Schedule::new(0, 8).max_heap_bytes;
     run_checked(&schedule);
 }
