@@ -46,8 +46,32 @@ Each uses one of the 2^24 references.
 **Not chosen.** Remembering every `assign` row across all files would swallow a new order for content that was once released. A row is a repetition only under the same name, with the same rows, or at the same path.
 My first identity of a row omitted its other commitments, and two existing tests showed that the documented replacement of an unkeyed slot then counted as a repetition.
 
+## What a test of the fix found
+
+A model that wrote none of it tested the first version on the real system.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| After a killed and corrected `set-quota` file, a later file at that path skipped a row. This was a regression | I had dropped the line that takes the path from a superseded run | A new run forgets the unfinished updates at its path |
+| A resumed `set-customer` file with a further row reverted a later command | Rows were merged by customer before they got their identity | They are merged in the plan |
+| A sorted copy of an `assign` file was a new order | The digest of the rows depended on their order | A second digest over the sorted identities |
+| A payment that lost its reference was paid again after its file was split under one name | Files with only references replaced the name's records | They add to them |
+| A payment that got a reference was paid again if its path had a later name | Only the newest name was checked | All are, through their records |
+
 ## Cost
 
+Four validators of release 0.5.0 and an optimized debug build of the command shared three cores of a busy machine. Each figure is one of three alternating runs, in seconds.
+
+| Command | Before | After |
+| --- | --- | --- |
+| `assign`, 10,000 rows with a customer | 4.7, 3.3, 3.1 | 2.7, 2.9, 2.7 |
+| The same file again | 0.4, 0.3, 0.4 | 0.4, 0.7, 0.6 |
+| `assign`, one row with a customer | 0.6, 0.6, 0.6 | 0.9, 0.9, 0.8 |
+| `add-collateral`, 10,000 references | 3.0, 2.9, 3.1 | 2.7, 3.2, 4.5 |
+| One deposit with a reference | 0.3, 0.3, 0.3 | 0.4, 0.3, 0.5 |
+| One deposit with a name | 0.5, 0.3, 0.3 | 0.9, 0.7, 0.5 |
+
 A resumed command takes up to one cancellation per signed operation, and waits for a certificate. The journal has format 2, which earlier releases refuse.
+Journals that the binaries of 0.4.0 and 0.5.0 left in the middle of 5,000 rows resumed exactly, the first after `migrate`. The releases before those had no journal.
 
 **Tests.** `market::identity::*`, `market::contention::*`, `market::model::*` and `search_agrees_with_a_scan`.

@@ -8,13 +8,13 @@ use clap::{ArgGroup, Args, Subcommand};
 use proofledger_client::Client;
 use proofledger_types::api::AuthorityStatus;
 use proofledger_types::{
-    Amount, Authority, AuthorityAction, Digest, MAX_AUTHORITY_KEYS, MAX_WITHDRAWN_TOTALS,
-    ProviderId, PublicKey, WithdrawnTotal, files,
+    Amount, Authority, AuthorityAction, MAX_AUTHORITY_KEYS, MAX_WITHDRAWN_TOTALS, ProviderId,
+    PublicKey, WithdrawnTotal, files,
 };
 use serde_json::json;
 
 use super::MarketArguments;
-use super::journal::{get_default_directory, has_journal, link_directory};
+use super::journal::{Journal, get_default_directory, has_journal, link_directory};
 use crate::operation::{AuthorityOptions, AuthorityState, list_values};
 use crate::output::{print_fields, print_json};
 use crate::rows::parse_public_key;
@@ -173,7 +173,7 @@ impl MarketArguments {
             "key {public_key} is in the authority or was a market key; create another with `proofledger keygen`"
         );
         if let Some(path) = new_key {
-            self.share_journal(path, state.connection.client.chain().id())?;
+            self.share_journal(path, &state)?;
         }
         let action = AuthorityAction::RotateMarketKey { public_key };
         state.issue_action(action, &arguments.options, (&self.key, new_key), self.json).await
@@ -181,13 +181,21 @@ impl MarketArguments {
 
     /// Links the default journal of `new_key` to that of the old key, so that interrupted and named
     /// commands still apply once. Without that link, the new key's first command finds it or is refused.
-    fn share_journal(&self, new_key: &Path, chain_id: Digest) -> Result<()> {
+    fn share_journal(&self, new_key: &Path, state: &AuthorityState) -> Result<()> {
         let (journal, link) = (get_default_directory(&self.key), get_default_directory(new_key));
-        if self.journal_directory.is_some()
-            || !has_journal(&journal, chain_id)
-            || has_journal(&link, chain_id)
-        {
+        let chain_id = state.connection.client.chain().id();
+        if self.journal_directory.is_some() || has_journal(&link, chain_id) {
             return Ok(());
+        }
+        if !has_journal(&journal, chain_id) {
+            let old_key =
+                files::read_key_file(&self.key).map(|it| it.to_signing_key().public_key());
+            let keys = state.status.market_keys.iter().map(|key| key.public_key);
+            if !keys.eq(old_key) {
+                return Ok(());
+            }
+            // The first market key has signed nothing here, so the new key is not refused for lack of its journal.
+            Journal::open(&journal, chain_id)?.write_state()?;
         }
         link_directory(&journal, &link)
     }

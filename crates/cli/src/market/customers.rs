@@ -60,40 +60,56 @@ impl OperationOptions for SetCustomer {
         Ok(RequestRow::from_csv(row, MarketOperation::SetSlotCustomer { customer, slots }, true))
     }
 
-    /// Merges the rows of one customer into few operations.
-    async fn complete_rows(connection: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
-        let status = connection.fetch_status().await?.ledger;
-        let (mut groups, mut first_rows) = (BTreeMap::<_, Vec<_>>::new(), HashMap::new());
+    async fn complete_rows(_: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
+        let mut first_rows = HashMap::new();
         for row in rows.iter() {
-            let (MarketOperation::SetSlotCustomer { customer, slots }, Some(number)) =
+            if let (MarketOperation::SetSlotCustomer { customer, slots }, Some(number)) =
                 (&row.operation, row.number)
-            else {
-                return Ok(());
-            };
-            let (slot, count) = (slots[0], status.slot_count);
-            ensure!(
-                slot.0 < count,
-                "row {number}: slot {slot} does not exist; the slot count is {count}"
-            );
-            let (first_customer, first_number) =
-                *first_rows.entry(slot).or_insert((*customer, number));
-            ensure!(
-                first_customer == *customer,
-                "rows {first_number} and {number} give slot {slot} different customers"
-            );
-            groups.entry(*customer).or_default().push((slot, number));
-        }
-        rows.clear();
-        for (customer, entries) in groups {
-            for part in entries.chunks(MAX_SLOTS_PER_OPERATION) {
-                let (slots, merged_numbers): (_, Vec<_>) = part.iter().copied().unzip();
-                let operation = MarketOperation::SetSlotCustomer { customer, slots };
-                let row = RequestRow::build_row(operation, Some(merged_numbers[0]), true);
-                rows.push(RequestRow { merged_numbers, ..row });
+            {
+                let (first_customer, first_number) =
+                    *first_rows.entry(slots[0]).or_insert((*customer, number));
+                ensure!(
+                    first_customer == *customer,
+                    "rows {first_number} and {number} give slot {} different customers",
+                    slots[0]
+                );
             }
         }
         Ok(())
     }
+}
+
+/// Merges the `set_slot_customer` operations of one customer, which have one slot each, into few.
+/// Returns those with the indexes of their `operations`.
+pub fn merge_customer_operations<'a>(
+    operations: impl Iterator<Item = &'a MarketOperation>,
+) -> Vec<(MarketOperation, Vec<usize>)> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (index, operation) in operations.enumerate() {
+        if let MarketOperation::SetSlotCustomer { customer, slots } = operation {
+            groups.entry(*customer).or_default().push((slots[0], index));
+        }
+    }
+    let merged = groups.iter().flat_map(|(&customer, entries)| {
+        entries.chunks(MAX_SLOTS_PER_OPERATION).map(move |part| {
+            let (slots, indexes) = part.iter().copied().unzip();
+            (MarketOperation::SetSlotCustomer { customer, slots }, indexes)
+        })
+    });
+    merged.collect()
+}
+
+/// Merges the operations of `plan` if they set customers.
+pub fn merge_plan(plan: Vec<PlannedOperation>) -> Vec<PlannedOperation> {
+    let groups = merge_customer_operations(plan.iter().map(|planned| &planned.operation));
+    if groups.is_empty() {
+        return plan;
+    }
+    let merge_group = |(operation, indexes): (_, Vec<usize>)| {
+        let records = indexes.iter().map(|&index| plan[index].records[0]).collect();
+        PlannedOperation { operation, records, ..plan[indexes[0]].clone() }
+    };
+    groups.into_iter().map(merge_group).collect()
 }
 
 #[derive(Args)]
@@ -187,22 +203,13 @@ fn group_by_customer(
     request: &Request,
     entries: impl IntoIterator<Item = (Option<CustomerId>, usize, RowRecord)>,
 ) -> Vec<PlannedOperation> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (customer, row_index, record) in entries {
-        groups.entry(customer).or_default().push((row_index, record));
-    }
-    let parts = groups.iter().flat_map(|(&customer, entries)| {
-        entries.chunks(MAX_SLOTS_PER_OPERATION).map(move |part| (customer, part))
-    });
-    let plan_part = |(customer, part): (_, &[(usize, RowRecord)])| {
-        let (row_index, records) = (part[0].0, Vec::from_iter(part.iter().map(|entry| entry.1)));
-        let slots = records.iter().filter_map(|record| record.value.map(SlotId)).collect();
-        let operation = MarketOperation::SetSlotCustomer { customer, slots };
-        let (row_number, planned) =
-            (request.rows[row_index].number, PlannedOperation::new(operation));
+    let plan = entries.into_iter().map(|(customer, row_index, record)| {
+        let slots = vec![SlotId(record.value.expect("the row has a slot"))];
+        let planned = PlannedOperation::new(MarketOperation::SetSlotCustomer { customer, slots });
+        let (row_number, records) = (request.rows[row_index].number, vec![record]);
         PlannedOperation { row_number, row_index, records, is_conditional: true, ..planned }
-    };
-    parts.map(plan_part).collect()
+    });
+    merge_plan(plan.collect())
 }
 
 /// Returns the operations that give the slot of each record, which has no customer, that of its row.

@@ -1,6 +1,7 @@
 //! `proofledger market end-grace`.
 
 use anyhow::{Context, Result};
+use proofledger_client::Client;
 use proofledger_types::MarketOperation;
 use serde_json::json;
 
@@ -12,7 +13,9 @@ impl MarketArguments {
         // Daemons that know the same committee refuse the same restart, and would be slashed.
         session.connection.fetch_head().await.context("the grace was not ended")?;
         // The operation is applied anyway, because one validator's status can be wrong.
-        let had_grace = session.connection.fetch_status().await?.ledger.grace_end_round.is_some();
+        let fetch =
+            async |client: Client| Ok(client.get_status().await?.ledger.grace_end_round.is_some());
+        let had_grace = session.connection.fetch_agreed(fetch).await?;
         session.apply_operation(MarketOperation::EndGrace).await?;
         let sequence = session.journal.get_newest_run().first_sequence;
         session.report_success(&if self.json {

@@ -55,9 +55,20 @@ pub struct Source {
     /// Its absolute path, until another file takes that.
     pub path: Option<String>,
     pub rows_digest: Digest,
+    /// It does not depend on the order of the rows. Releases before 0.6.0 omit it.
+    pub keys_digest: Option<Digest>,
     /// It is an `assign` file with rows that an existing slot can fulfill.
     #[serde(default)]
     pub has_orders: bool,
+}
+
+impl Source {
+    pub fn has_same_rows(&self, other: &Self) -> bool {
+        match (self.keys_digest, other.keys_digest) {
+            (Some(own), Some(other)) => own == other,
+            _ => self.rows_digest == other.rows_digest,
+        }
+    }
 }
 
 /// The progress of one input, over all the commands that were given it.
@@ -281,6 +292,20 @@ impl Journal {
         runs.reverse();
     }
 
+    /// Detaches the unfinished runs without a name from the path of `source`, which has replaced their
+    /// file. An update is forgotten, because only a deliberate one can bring its rows back.
+    pub fn supersede_runs(&mut self, source: &Source) {
+        self.state.runs.retain_mut(|run| {
+            let Source { kind, idempotency_key, path, .. } = &mut run.source;
+            let is_superseded = !run.is_reported
+                && idempotency_key.is_none()
+                && path.is_some()
+                && (*kind, &*path) == (source.kind, &source.path);
+            path.take_if(|_| is_superseded);
+            !is_superseded || *kind != OperationKind::Update
+        });
+    }
+
     /// Makes `run` the newest one. Names and unfinished commands are forgotten last.
     pub fn push_run(&mut self, run: Run) {
         self.remove_unneeded_runs();
@@ -347,6 +372,7 @@ mod tests {
                 file_digest: Some(Digest::default()),
                 path: Some("x".repeat(4096)),
                 rows_digest: Digest::default(),
+                keys_digest: Some(Digest::default()),
                 has_orders: false,
             }));
             journal.get_newest_run().record_operation(&plan_deposit(sequence));

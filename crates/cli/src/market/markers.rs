@@ -40,8 +40,6 @@ pub fn build_completion_marker(request: &Request) -> Option<DepositQuery> {
     let is_assignment =
         matches!(request.rows.first()?.operation, MarketOperation::AssignSlot { .. });
     (request.source.has_orders || is_assignment && name.is_some()).then(|| {
-        let mut keys = Vec::from_iter(request.rows.iter().map(|row| row.key));
-        keys.sort_unstable();
-        build_marker("proofledger/v6/completed-assignment", &(name, keys))
+        build_marker("proofledger/v6/completed-assignment", &(name, request.source.keys_digest))
     })
 }

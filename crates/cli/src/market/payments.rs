@@ -2,7 +2,7 @@
 //! so any file may be repeated, edited or split, on any machine.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -34,7 +34,9 @@ struct ContinuedRun {
     run: Run,
     /// The payments that are credited under its name.
     records: Vec<RowRecord>,
-    /// The request has all of those. Otherwise its other rows may be their corrections, or the name was
+    /// How many of those the request lacks.
+    absent_count: u64,
+    /// It lacks none, or all payments have references. Otherwise its other rows may be their corrections, or the name was
     /// reused, and equal rows would go unpaid.
     has_rows: bool,
 }
@@ -230,7 +232,9 @@ impl Session {
                 );
                 return Err(ErrorCode::IdempotencyKeyReused.attach_to(anyhow::anyhow!(REUSED_NAME)));
             }
-            let count = credited.count + count_rows(&pending_indexes, has_reference);
+            let has_absent_rows = has_reference && continued.has_rows;
+            let absent_count = if has_absent_rows { continued.absent_count } else { 0 };
+            let count = credited.count + absent_count + count_rows(&pending_indexes, has_reference);
             markers.extend(
                 PaymentCount { count, ..credited }.plan_markers(&self.connection, name).await?,
             );
@@ -262,19 +266,23 @@ impl Session {
     ) -> Result<ContinuedRun> {
         let has_only_references = has_only_references(request);
         let run = Run { has_only_references, ..Run::new(request.source.clone()) };
-        let mut continued = ContinuedRun { run, records: Vec::new(), has_rows: true };
+        let mut continued =
+            ContinuedRun { run, records: Vec::new(), absent_count: 0, has_rows: true };
         let Some(earlier) = find_named_run(&self.journal, request).cloned() else {
             return Ok(continued);
         };
         continued.run.first_sequence = earlier.first_sequence;
+        let needs_no_rows = earlier.has_only_references && has_only_references;
         match earlier.source.kind {
-            OperationKind::Payment if earlier.has_only_references && has_only_references => {}
             OperationKind::Payment if earlier.record_file.is_some() => {
                 let records = self.load_records(&earlier).await?;
                 let credited_keys = HashSet::<_>::from_iter(credited_keys);
-                continued.has_rows = records.iter().all(|it| credited_keys.contains(&it.key));
+                let absent = records.iter().filter(|it| !credited_keys.contains(&it.key));
+                continued.absent_count = absent.count() as u64;
+                continued.has_rows = continued.absent_count == 0 || needs_no_rows;
                 continued.records = records;
             }
+            OperationKind::Payment if needs_no_rows => {}
             OperationKind::Payment => {
                 continued.has_rows = self.has_rows_of_release_5(request, &earlier, states).await?;
             }
@@ -292,12 +300,13 @@ impl Session {
         pending_indexes: &[usize],
     ) -> Result<()> {
         let Source { idempotency_key, path, .. } = &request.source;
-        let path_run = self.journal.state.runs.iter().rfind(|run| {
+        let path_runs = self.journal.state.runs.iter().filter(|run| {
             let is_named_file =
                 run.source.kind == OperationKind::Payment && !run.has_only_references;
             is_named_file && path.is_some() && &run.source.path == path && run.has_results()
         });
-        let path_name = path_run.and_then(|run| run.source.idempotency_key.as_ref());
+        let path_names =
+            path_runs.filter_map(|run| Some((run.source.idempotency_key.as_ref()?, Some(run))));
         // These rows account for the first credits of their provider and amount.
         let mut equal_row_counts = HashMap::<Digest, u64>::new();
         for row in
@@ -310,11 +319,21 @@ impl Session {
         let rows = Vec::from_iter(
             rows.filter(|row| row.reference.is_some() && digests.insert(row.digest)),
         );
-        for name in BTreeSet::from_iter(idempotency_key.iter().chain(path_name)) {
-            let deposits = Vec::from_iter(rows.iter().map(|row| {
+        for (name, run) in idempotency_key.iter().map(|name| (name, None)).chain(path_names) {
+            // A path can have many names, whose records save nearly all lookups.
+            let records = run
+                .filter(|run| run.record_file.is_some())
+                .map(|run| self.journal.read_records(run));
+            let records = records.transpose()?.as_deref().map(index_records);
+            let deposits = rows.iter().map(|&row| {
                 let count = equal_row_counts.get(&row.digest).copied().unwrap_or(0);
-                build_named_query(row, Some(name), count)
-            }));
+                (row, build_named_query(row, Some(name), count))
+            });
+            let (rows, deposits): (Vec<_>, Vec<_>) = deposits
+                .filter(|(_, it)| {
+                    records.as_ref().is_none_or(|all| all.contains_key(&it.reference.into()))
+                })
+                .unzip();
             for (row, state) in rows.iter().zip(fetch_states(&self.connection, &deposits).await?) {
                 ensure_coded!(
                     state == DepositState::Unused,

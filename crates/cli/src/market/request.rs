@@ -5,6 +5,7 @@ use std::path::Path;
 
 use proofledger_types::{CustomerId, Digest, MarketOperation};
 
+use super::customers::merge_customer_operations;
 use super::journal::{OperationKind, RowKey, Source, extend_hash_chain};
 use super::reference::DepositReference;
 use super::refunds::StatedMiss;
@@ -25,8 +26,6 @@ pub struct RequestRow {
     pub slot_details: Option<Box<SlotDetails>>,
     /// The customer of the slot that an `assign` row creates.
     pub customer: Option<CustomerId>,
-    /// If a `set-customer` file has several rows in this one, the number of each slot's row.
-    pub merged_numbers: Vec<u64>,
     pub stated_miss: StatedMiss,
 }
 
@@ -45,7 +44,7 @@ impl RequestRow {
         has_identifier: bool,
     ) -> Self {
         let digest = Digest::hash_value("proofledger/v1/market-row", &(&operation, has_identifier));
-        let (reference, slot_details, customer, merged_numbers, stated_miss) = Default::default();
+        let (reference, slot_details, customer, stated_miss) = Default::default();
         Self {
             operation,
             number,
@@ -55,7 +54,6 @@ impl RequestRow {
             reference,
             slot_details,
             customer,
-            merged_numbers,
             stated_miss,
         }
     }
@@ -76,8 +74,24 @@ impl RequestRow {
 
 pub struct Request {
     pub rows: Vec<RequestRow>,
+    /// What release 0.5.0 has recorded in place of the rows of a `set-customer` file.
+    pub merged_rows: Vec<MergedRow>,
     pub source: Source,
     pub first_row: Option<u64>,
+}
+
+pub struct MergedRow {
+    digest: Digest,
+    pub row_indexes: Vec<usize>,
+}
+
+fn merge_rows(rows: &[RequestRow]) -> Vec<MergedRow> {
+    let operations = rows.iter().take_while(|row| row.number.is_some()).map(|row| &row.operation);
+    let merge_group = |(operation, row_indexes)| MergedRow {
+        digest: RequestRow::build_row(operation, None, true).digest,
+        row_indexes,
+    };
+    merge_customer_operations(operations).into_iter().map(merge_group).collect()
 }
 
 impl Request {
@@ -97,8 +111,11 @@ impl Request {
             }
             _ => OperationKind::Update,
         };
-        let rows_digest =
-            rows.iter().map(|row| row.digest).fold(Digest::default(), extend_hash_chain);
+        let merged_rows = merge_rows(&rows);
+        let digests = merged_rows.iter().map(|merged| merged.digest);
+        let digests =
+            digests.chain(rows.iter().filter(|_| merged_rows.is_empty()).map(|row| row.digest));
+        let rows_digest = digests.fold(Digest::default(), extend_hash_chain);
         let (path, file_digest) = file.unzip();
         let path = path
             .map(|path| path.canonicalize().unwrap_or_else(|_| path.into()).display().to_string());
@@ -111,8 +128,27 @@ impl Request {
         let has_orders = rows.iter().any(|row| {
             row.slot_details.as_ref().is_some_and(|it| !row.has_identifier || it.is_replacement)
         });
-        let source = Source { kind, idempotency_key, file_digest, path, rows_digest, has_orders };
-        Self { rows, source, first_row: None }
+        let mut keys = Vec::from_iter(rows.iter().map(|row| row.key));
+        keys.sort_unstable();
+        let keys_digest = Some(Digest::hash_value("proofledger/v6/row-keys", &keys));
+        let source = Source {
+            kind,
+            idempotency_key,
+            file_digest,
+            path,
+            rows_digest,
+            keys_digest,
+            has_orders,
+        };
+        Self { rows, merged_rows, source, first_row: None }
+    }
+
+    /// Returns the digest that a release before 0.6.0 has recorded for the row at `position`.
+    pub fn get_position_digest(&self, position: usize) -> Option<Digest> {
+        match self.merged_rows.is_empty() {
+            true => Some(self.rows.get(position)?.digest),
+            false => Some(self.merged_rows.get(position)?.digest),
+        }
     }
 
     /// Returns the prefix of a message about `row`.

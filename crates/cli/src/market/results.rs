@@ -60,21 +60,6 @@ impl RowResult {
         Self { row_number, outcome, operation, is_identified: true, needs_acceptance: None }
     }
 
-    /// Returns one result for each of the file's rows that `row` stands for.
-    fn split_rows(self, row: &RequestRow) -> Vec<Self> {
-        let (MarketOperation::SetSlotCustomer { customer, slots }, [_, ..]) =
-            (&self.operation, &row.merged_numbers[..])
-        else {
-            return vec![self];
-        };
-        let build_result = |(&slot, &number)| {
-            let operation =
-                MarketOperation::SetSlotCustomer { customer: *customer, slots: vec![slot] };
-            Self { row_number: Some(number), operation, ..self }
-        };
-        slots.iter().zip(&row.merged_numbers).map(build_result).collect()
-    }
-
     pub fn to_document(&self) -> RowDocument {
         let mut document = RowDocument {
             row: self.row_number,
@@ -128,7 +113,7 @@ pub fn collect_results(
     let has_result = |row: &&RequestRow| {
         request.is_selected(row) || records.get(&row.key).is_some_and(|record| !record.is_matched)
     };
-    let results = request.rows.iter().filter(has_result).flat_map(|row| {
+    let results = request.rows.iter().filter(has_result).map(|row| {
         // A refund has no record if another command has applied it.
         let record = records.get(&row.key);
         let outcome = match record {
@@ -146,11 +131,9 @@ pub fn collect_results(
             (Some(field), Some(value)) => *field = value,
             (Some(_), None) => result.is_identified = row.has_identifier,
         }
-        result.split_rows(row)
+        result
     });
-    let mut results = Vec::from_iter(results);
-    results.sort_by_key(|result| result.row_number);
-    results
+    results.collect()
 }
 
 impl RowDocument {

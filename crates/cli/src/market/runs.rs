@@ -47,7 +47,7 @@ impl Request {
             None
         } else if self.has_same_file(run) {
             Some(Match::FileContents)
-        } else if own.rows_digest == other.rows_digest {
+        } else if own.has_same_rows(other) {
             Some(Match::Rows)
         } else {
             (own.path.is_some() && own.path == other.path).then_some(Match::Path)
@@ -70,7 +70,7 @@ impl Request {
     /// Returns whether every row that a release before 0.6.0 has applied in `run` is unchanged and at
     /// its position.
     pub fn has_applied_rows_of(&self, run: &Run) -> bool {
-        run.positions.matches_rows(|index| self.rows.get(index).map(|row| row.digest))
+        run.positions.matches_rows(|position| self.get_position_digest(position))
     }
 }
 
@@ -186,6 +186,13 @@ impl Session {
         }
         let mut records = Vec::new();
         for PositionedRow { index, identifier, end_sequence } in rows {
+            if let Some(merged) = request.merged_rows.get(index) {
+                let keys = merged.row_indexes.iter().map(|&index| request.rows[index].key);
+                records.extend(
+                    keys.map(|key| RowRecord { end_sequence, ..RowRecord::new(key, None) }),
+                );
+                continue;
+            }
             let row = &request.rows[index];
             let value =
                 match run.last_applied.as_ref().map(|last| (last.row_index, &last.operation)) {
@@ -216,9 +223,9 @@ impl Session {
         let own = &request.source;
         let runs = self.journal.state.runs.iter().rev().filter(|run| run.source.has_orders);
         let path_index = runs.clone().position(|run| run.source.path == own.path);
-        let runs = runs.enumerate().filter(|&(index, run)| {
-            Some(index) == path_index || run.source.rows_digest == own.rows_digest
-        });
+        let runs = runs
+            .enumerate()
+            .filter(|&(index, run)| Some(index) == path_index || run.source.has_same_rows(own));
         let mut missing_keys = request.list_keys();
         records.iter().for_each(|record| _ = missing_keys.remove(&record.key));
         for run in Vec::from_iter(runs.map(|(_, run)| run.clone())) {
@@ -247,7 +254,7 @@ impl Session {
         let mut lacks_matches = false;
         if let Some(index) = request.find_run(&self.journal.state.runs) {
             let earlier = self.journal.state.runs[index].clone();
-            let has_same_rows = earlier.source.rows_digest == source.rows_digest;
+            let has_same_rows = earlier.source.has_same_rows(source);
             let own_records = self.load_own_records(request, &earlier).await?;
             match own_records.filter(|it| !earlier.is_reported || has_same_rows || it.is_empty()) {
                 Some(own_records) => {
@@ -281,6 +288,7 @@ impl Session {
         if source.has_orders && source.idempotency_key.is_none() {
             self.inherit_records(request, &mut records).await?;
         }
+        self.journal.supersede_runs(source);
         self.journal.push_run(run);
         self.journal.append_records(&records)?;
         let created = records.iter().filter(|it| !it.is_matched && it.state == RowState::Unlabeled);

@@ -19,7 +19,7 @@ use proofledger_types::{
 
 use super::MarketArguments;
 use super::batch::format_position;
-use super::customers::{fill_extent_quotas, plan_labels, review_labels};
+use super::customers::{fill_extent_quotas, merge_plan, plan_labels, review_labels};
 use super::existing_slots::match_existing_slots;
 use super::journal::{
     Journal, OperationKind, PlannedOperation, RowKey, RowRecord, RowRecords, RowState,
@@ -103,9 +103,11 @@ impl MarketArguments {
         };
         let (mut journal, mut connection, replaced_keys) = open_journal().await?;
         if self.journal_directory.is_none() {
+            let has_operations =
+                async |client: Client| Ok(client.get_status().await?.ledger.market_sequence > 0);
             if !has_journal(&directory, chain_id)
                 && !replaced_keys.is_empty()
-                && connection.fetch_status().await?.ledger.market_sequence > 0
+                && connection.fetch_agreed(has_operations).await?
             {
                 drop(journal);
                 link_earlier_journal(&directory, chain_id, &replaced_keys)?;
@@ -378,7 +380,10 @@ impl Session {
         let mut operations =
             plan_operations(connection, request, &indexes, state, draw_reference).await?;
         fill_extent_quotas(connection, (request, records), &mut operations).await?;
-        Ok((Plan { operations, labels: plan_labels(request, unlabeled) }, matches))
+        Ok((
+            Plan { operations: merge_plan(operations), labels: plan_labels(request, unlabeled) },
+            matches,
+        ))
     }
 
     /// Adds `observed`, which queries and no operation have established, to the newest run and to `records`.

@@ -68,6 +68,12 @@ fn repeated_row_keeps_its_slot_whatever_has_happened_to_that() {
     for command in [named_command, ASSIGN_COMMAND, "market assign --from-csv copy.csv"] {
         assert_eq!(assign_slots(&network, command), [6, 7, 8, 9], "{command}");
     }
+    write_orders(
+        &network,
+        "sorted.csv",
+        &[(3, "0", ""), (2, "0", "2"), (2, "0", ""), (1, "0", "")],
+    );
+    assert_eq!(assign_slots(&network, "market assign --from-csv sorted.csv"), [9, 8, 7, 6]);
     assert_eq!(get_sequence(&network), sequence);
 
     write_orders(
@@ -142,6 +148,40 @@ fn resumed_row_gets_a_new_slot_if_another_customer_has_taken_its_own() {
 }
 
 #[test]
+fn corrected_file_ends_its_interrupted_predecessor() {
+    let network = start_with_two_customers();
+    let (directory, command) = (&network.directory, "market set-quota --from-csv quotas.csv --csv");
+    let write_rows =
+        |rows| directory.write_file("quotas.csv", format!("customer,challenge_quota\n{rows}"));
+    write_rows("0,50\n");
+    interrupt_after_commit(&network, command);
+    for rows in ["0,70\n", "0,50\n1,5\n", "0,70\n", "0,50\n"] {
+        write_rows(rows);
+        directory.assert_output(command, "2,applied,0");
+    }
+}
+
+#[test]
+fn row_that_is_added_to_an_interrupted_customer_file_repeats_no_other() {
+    let network = start_with_two_customers();
+    let (directory, command) =
+        (&network.directory, "market set-customer --from-csv slots.csv --csv");
+    directory.write_file("slots.csv", "slot,customer\n0,0\n1,0\n");
+    interrupt_after_commit(&network, command);
+    directory.run_command("market set-customer --slot 0 --customer 1");
+    directory.write_file("slots.csv", "slot,customer\n2,0\n1,0\n0,0\n");
+    directory.assert_output(command, "2,applied,2,0\n3,applied_earlier,1,0\n4,applied_earlier,0,0");
+    assert_eq!(directory.query_json("slot 0")["next_customer"], 1);
+
+    // Release 0.5.0 recorded one row for all slots of a customer.
+    let named_command = &format!("{command} --idempotency-key a");
+    directory.run_command(named_command);
+    let row = (json!({"set_slot_customer": {"customer": 0, "slots": [2, 1, 0]}}), true);
+    write_earlier_journal(&network, &[row], |_| {});
+    assert_eq!(directory.run_command(named_command).matches("applied_earlier").count(), 3);
+}
+
+#[test]
 fn repeated_move_names_the_present_provider() {
     let network = start_network(ProofScheme::Token);
     let (directory, command) =
@@ -195,6 +235,16 @@ fn new_market_key_has_the_journal_of_the_old_one_or_is_refused() {
     assert_contains(&assign_with("third.key", false), "does not have the journal of that key");
     assert_contains(&assign_with("third.key", true), "It was applied earlier");
     assert_eq!(directory.query_json("status")["ledger"]["slot_count"], 7);
+}
+
+#[test]
+fn key_that_replaces_one_without_a_journal_is_not_refused() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    directory.run_command("market release --slot 0 --journal-directory other");
+    directory.run_command("keygen second.key");
+    directory.run_command("market rotate-market-key --new-key second.key");
+    directory.run_command("market release --slot 1 --key second.key");
 }
 
 /// The backups have the first commands, whose results validators have forgotten, and one creation

@@ -175,9 +175,19 @@ fn credited_row_is_not_paid_again_after_it_gains_or_loses_its_reference() {
         write_rows(rows);
         directory.run_command(command);
     }
-    write_rows("1,5\n");
-    assert_eq!(directory.query_error(command)["code"], "idempotency_key_reused");
-    assert_eq!(get_deposits(&network), [12, 10]);
+    for rows in ["1,5\n", "1,5\n1,5,d\n"] {
+        write_rows(rows);
+        for options in ["", "--journal-directory lost"] {
+            let error = directory.query_error(&format!("{command} {options}"));
+            assert_eq!(error["code"], "idempotency_key_reused", "{rows} {options}");
+        }
+    }
+    // The path has had a later name.
+    write_rows("0,7\n");
+    directory.run_command(&format!("{COMMAND} --idempotency-key july"));
+    write_rows("0,10,b\n");
+    assert_eq!(directory.query_error(COMMAND)["code"], "ambiguous_repetition");
+    assert_eq!(get_deposits(&network), [19, 10]);
 }
 
 #[test]
