@@ -22,6 +22,12 @@ pub(crate) struct EvaluatorLoad {
     pub backlog_bytes: usize,
 }
 
+impl EvaluatorLoad {
+    pub(super) fn is_late(self) -> bool {
+        self.delay > TARGET_DELAY
+    }
+}
+
 /// Limits the bytes of the own fragments that are not evaluated yet.
 #[derive(Default)]
 pub(super) struct EvaluationWindow {
@@ -41,7 +47,7 @@ impl EvaluationWindow {
     pub fn resize_limit(&mut self, load: EvaluatorLoad, flight_bytes: usize, author_count: usize) {
         let gain = (ORDERING_TIME + TARGET_DELAY).div_duration_f64(ORDERING_TIME + load.delay);
         let target_bytes = WINDOW_INCREMENT_BYTES as usize + (gain * flight_bytes as f64) as usize;
-        self.limit_bytes = match load.delay > TARGET_DELAY {
+        self.limit_bytes = match load.is_late() {
             true => Some(target_bytes.max(load.backlog_bytes / (2 * author_count))),
             false => self.limit_bytes.map(|limit| limit.max(target_bytes)),
         };
@@ -49,6 +55,6 @@ impl EvaluationWindow {
 
     /// Removes the limit if the evaluator keeps up. Call it while the mempool has no backlog.
     pub fn try_remove_limit(&mut self, load: EvaluatorLoad) {
-        self.limit_bytes.take_if(|_| load.delay <= TARGET_DELAY);
+        self.limit_bytes.take_if(|_| !load.is_late());
     }
 }

@@ -1,4 +1,8 @@
 //! Bounds the memory and the bandwidth that one author's fragments take at a witness.
+//!
+//! Each author has a *guaranteed* window, which depends on its stake. While the witness is not
+//! contended, a smaller one is *lent* the rest of an equal share. No window exceeds an equal share, and
+//! lent bytes get no promise, so loans raise neither the witness's memory nor the delay of a close.
 
 use std::time::Duration;
 
@@ -7,9 +11,10 @@ use proofledger_types::{Epoch, Round, ValidatorIndex};
 /// A window that is completely spent reopens in this many minimum round intervals. With the default
 /// limits, all windows together reopen at the rate of a gigabit link.
 const REOPENING_INTERVALS: u32 = 22;
-/// A window grows to at most this multiple of its size while rounds are evaluated slowly.
-const MAX_SCALE: f64 = 2.0;
-/// An author's share of all windows is at most this multiple of its share of stake, so more keys do
+/// Windows are lent while fragments arrive at less than this fraction of the rate of all windows. A
+/// third of the keys cannot reach it alone.
+const MAX_LENDING_UTILIZATION: f64 = 0.5;
+/// An author's guaranteed share of all windows is at most this multiple of its share of stake, so more keys do
 /// not give a coalition more. Uplinks are equal whatever the stake, so no share exceeds an equal one.
 const MAX_STAKE_SHARE_MULTIPLE: u128 = 4;
 
@@ -23,6 +28,7 @@ fn get_min_window_bytes(epoch: &Epoch) -> usize {
     2 * epoch.limits().get_max_fragment_bytes()
 }
 
+/// Returns the size of the guaranteed window.
 pub(super) fn get_window_bytes(epoch: &Epoch, author: ValidatorIndex) -> usize {
     let (committee, total_bytes) = (epoch.committee(), epoch.limits().receive_window_bytes);
     let stake_bytes =
@@ -40,40 +46,40 @@ pub(crate) fn get_reopening_rate(epoch: &Epoch) -> f64 {
     get_max_window_bytes(epoch) as f64 / get_reopening_time(epoch).as_secs_f64()
 }
 
-/// The factor by which the last `REOPENING_INTERVALS` evaluated rounds have taken longer than the
-/// minimum. A fragment is ordered and evaluated within that many rounds, so a window that is scaled by
-/// it holds an author's highest rate, however slow the rounds or the evaluator are.
-#[derive(Clone, Copy, Default)]
-pub(super) struct WindowScale(f64);
+/// Measures whether the authors together leave capacity that a witness can lend.
+#[derive(Default)]
+pub(super) struct Contention {
+    /// The bytes that arrive in one reopening time, as a moving average.
+    arrived_bytes: f64,
+    pub is_evaluator_late: bool,
+}
 
-impl WindowScale {
+impl Contention {
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.arrived_bytes += byte_count as f64;
+    }
+
     pub fn add_time(&mut self, epoch: &Epoch, elapsed: Duration) {
-        self.0 = MAX_SCALE.min(self.0 + elapsed.div_duration_f64(get_reopening_time(epoch)));
+        self.arrived_bytes /= 1.0 + elapsed.div_duration_f64(get_reopening_time(epoch));
     }
 
-    /// Each round removes its share of the time, which makes the factor a moving average.
-    pub fn add_evaluated_rounds(&mut self, round_count: u64) {
-        let remainder = 1.0 - 1.0 / f64::from(REOPENING_INTERVALS);
-        self.0 *= remainder.powi(round_count.try_into().unwrap_or(i32::MAX));
+    pub fn can_lend(&self, epoch: &Epoch) -> bool {
+        let max_bytes = MAX_LENDING_UTILIZATION * epoch.limits().receive_window_bytes as f64;
+        !self.is_evaluator_late && self.arrived_bytes < max_bytes
     }
+}
 
-    /// Returns the scale for an author whose last fragment was ordered at `ordered_round`. If the measured
-    /// rounds have ordered none, its fragments do not wait because those rounds are slow.
-    pub fn select_for(self, ordered_round: Option<Round>, leader_round: Round) -> Self {
-        let is_recent = |round: Round| round + u64::from(REOPENING_INTERVALS) >= leader_round;
-        if ordered_round.is_some_and(is_recent) { self } else { Self::default() }
-    }
-
-    fn scale_bytes(self, byte_count: usize) -> usize {
-        byte_count.max((self.0 * byte_count as f64) as usize)
-    }
+/// Returns whether an author whose last fragment was ordered at `ordered_round` can use a loan. One
+/// that lists nothing would only have more bytes held.
+pub(super) fn can_borrow(ordered_round: Option<Round>, leader_round: Round) -> bool {
+    ordered_round.is_some_and(|round| round + u64::from(REOPENING_INTERVALS) >= leader_round)
 }
 
 /// The bytes of a fragment are *held* until it is evaluated or expires. Time makes bytes *free* again,
 /// as far as the held ones leave room. A new connection resets neither.
 #[derive(Clone)]
 pub(super) struct ReceiveWindow {
-    capacity_bytes: usize,
+    guaranteed_bytes: usize,
     held_bytes: usize,
     /// Only a fragment lowers it, because the author may have been granted all of it.
     free_bytes: usize,
@@ -81,8 +87,13 @@ pub(super) struct ReceiveWindow {
 
 impl ReceiveWindow {
     pub fn new(epoch: &Epoch, author: ValidatorIndex) -> Self {
-        let capacity_bytes = get_window_bytes(epoch, author);
-        Self { capacity_bytes, held_bytes: 0, free_bytes: capacity_bytes }
+        let guaranteed_bytes = get_window_bytes(epoch, author);
+        Self { guaranteed_bytes, held_bytes: 0, free_bytes: guaranteed_bytes }
+    }
+
+    /// Returns whether `byte_count` more bytes can be held without a loan.
+    pub fn is_guaranteed(&self, byte_count: usize) -> bool {
+        self.held_bytes + byte_count <= self.guaranteed_bytes
     }
 
     pub fn count_free_bytes(&self) -> usize {
@@ -99,12 +110,12 @@ impl ReceiveWindow {
         self.held_bytes -= byte_count;
     }
 
-    /// `scale` raises neither the rate of reopening nor the bytes that are free at once.
-    pub fn reopen_bytes(&mut self, epoch: &Epoch, elapsed: Duration, scale: WindowScale) {
+    pub fn reopen_bytes(&mut self, epoch: &Epoch, elapsed: Duration, has_loan: bool) {
+        let capacity_bytes =
+            if has_loan { get_max_window_bytes(epoch) } else { self.guaranteed_bytes };
         let fraction = elapsed.div_duration_f64(get_reopening_time(epoch)).min(1.0);
-        let byte_count = (fraction * self.capacity_bytes as f64) as usize;
-        let unheld_bytes = scale.scale_bytes(self.capacity_bytes).saturating_sub(self.held_bytes);
-        let max_bytes = unheld_bytes.clamp(self.free_bytes, self.capacity_bytes);
+        let byte_count = (fraction * capacity_bytes as f64) as usize;
+        let max_bytes = capacity_bytes.saturating_sub(self.held_bytes).max(self.free_bytes);
         self.free_bytes = max_bytes.min(self.free_bytes + byte_count);
     }
 }
@@ -118,6 +129,8 @@ mod tests {
     use proofledger_types::{Chain, Parameters, ProviderId, Stake};
 
     use super::*;
+
+    const FRAGMENT_BYTES: usize = 64 << 10;
 
     fn build_epoch(stakes: &[Stake]) -> Arc<Epoch> {
         let seed = TestnetSeed(0);
@@ -137,61 +150,95 @@ mod tests {
             assert_eq!(window.count_free_bytes(), expected_bytes);
             window.hold_bytes(expected_bytes);
             window.release_bytes(expected_bytes);
-            window.reopen_bytes(epoch, get_reopening_time(epoch) / 2, WindowScale::default());
+            window.reopen_bytes(epoch, get_reopening_time(epoch) / 2, false);
             assert_eq!(window.count_free_bytes(), expected_bytes / 2);
         }
     }
 
-    /// An author sends all that is free for 300 rounds of `round_ms`, and the witness holds each
-    /// fragment for `held_rounds`. Returns the rate of the last 100 rounds as a fraction of the reopening
-    /// rate, and the most held bytes as a multiple of the window.
-    fn measure_greedy_author(round_ms: u64, held_rounds: usize) -> (f64, f64) {
-        let (epoch, round_time) = (&build_epoch(&[Stake(1); 4]), Duration::from_millis(round_ms));
-        let mut window = ReceiveWindow::new(epoch, ValidatorIndex(0));
-        let (mut scale, mut held) = (WindowScale::default(), VecDeque::new());
-        let (mut sent_bytes, mut max_held_bytes) = (0, 0);
+    /// The last author sends all that is free for 300 rounds of `round_ms`, and the witness holds each
+    /// fragment for `held_rounds`. Returns the rate of the last 100 rounds as a fraction of that of an
+    /// equal share, and the most bytes that were held, and that were held with a promise.
+    fn measure_greedy_author(
+        epoch: &Epoch,
+        (round_ms, held_rounds): (u64, usize),
+        has_loan: bool,
+    ) -> (f64, usize, usize) {
+        let round_time = Duration::from_millis(round_ms);
+        let (mut window, mut held) =
+            (ReceiveWindow::new(epoch, ValidatorIndex(3)), VecDeque::new());
+        let (mut sent_bytes, mut max_held_bytes, mut max_promised_bytes) = (0, 0, 0);
         for round in 0..300 {
-            scale.add_time(epoch, round_time);
-            window.reopen_bytes(epoch, round_time, scale);
+            window.reopen_bytes(epoch, round_time, has_loan);
             let byte_count = window.count_free_bytes();
-            assert!(byte_count <= window.capacity_bytes);
-            window.hold_bytes(byte_count);
-            held.push_back(byte_count);
+            let mut promised_bytes = 0;
+            for start in (0..byte_count).step_by(FRAGMENT_BYTES) {
+                let length = FRAGMENT_BYTES.min(byte_count - start);
+                promised_bytes += if window.is_guaranteed(length) { length } else { 0 };
+                window.hold_bytes(length);
+            }
+            held.push_back((byte_count, promised_bytes));
             sent_bytes += if round < 200 { 0 } else { byte_count };
             max_held_bytes = max_held_bytes.max(window.held_bytes);
-            scale.add_evaluated_rounds(1);
+            max_promised_bytes = max_promised_bytes.max(held.iter().map(|entry| entry.1).sum());
             if held.len() == held_rounds {
-                window.release_bytes(held.pop_front().unwrap());
+                window.release_bytes(held.pop_front().unwrap().0);
             }
         }
         let rate = sent_bytes as f64 / (100.0 * round_time.as_secs_f64());
-        (rate / get_reopening_rate(epoch), max_held_bytes as f64 / window.capacity_bytes as f64)
+        (rate / get_reopening_rate(epoch), max_held_bytes, max_promised_bytes)
+    }
+
+    fn build_epoch_with_small_author() -> Arc<Epoch> {
+        build_epoch(&[3333, 3333, 3333, 3].map(Stake))
     }
 
     #[test]
-    fn slow_rounds_neither_lower_nor_raise_the_rate_of_an_author() {
-        for (round_ms, held_rounds) in [(100, 6), (100, 20), (200, 20), (400, 10)] {
-            let (rate, _) = measure_greedy_author(round_ms, held_rounds);
-            assert!((0.99..=1.0).contains(&rate), "{rate} with rounds of {round_ms} ms");
+    fn loan_gives_the_rate_of_an_equal_share_whatever_the_stake() {
+        let epoch = &build_epoch_with_small_author();
+        let [guaranteed_rate, lent_rate] =
+            [false, true].map(|has_loan| measure_greedy_author(epoch, (100, 8), has_loan).0);
+        assert!(guaranteed_rate < 0.02, "{guaranteed_rate}");
+        assert!((0.99..=1.0).contains(&lent_rate), "{lent_rate}");
+    }
+
+    #[test]
+    fn neither_a_loan_nor_slow_rounds_raise_the_bounds_on_held_and_promised_bytes() {
+        for epoch in &[build_epoch_with_small_author(), build_epoch(&[Stake(1); 4])] {
+            for timing in [(100, 8), (100, usize::MAX), (200, 20), (2000, usize::MAX)] {
+                let (_, held_bytes, promised_bytes) = measure_greedy_author(epoch, timing, true);
+                assert!(held_bytes <= epoch.limits().receive_window_bytes / 4, "{timing:?}");
+                let max_bytes = get_window_bytes(epoch, ValidatorIndex(3));
+                assert!((max_bytes - FRAGMENT_BYTES..=max_bytes).contains(&promised_bytes));
+            }
         }
     }
 
     #[test]
-    fn unordered_fragments_take_one_window_at_full_speed_and_never_more_than_two() {
-        for (round_ms, expected) in [(100, 1.0), (150, 1.5), (2000, 2.0)] {
-            let (_, multiple) = measure_greedy_author(round_ms, usize::MAX);
-            assert!((expected - 0.01..=expected).contains(&multiple), "{multiple}, {round_ms} ms");
+    fn end_of_a_loan_takes_back_no_granted_byte_and_grants_no_more() {
+        let epoch = &build_epoch_with_small_author();
+        let mut window = ReceiveWindow::new(epoch, ValidatorIndex(3));
+        for has_loan in [true, false] {
+            window.reopen_bytes(epoch, get_reopening_time(epoch), has_loan);
+            assert_eq!(window.count_free_bytes(), get_max_window_bytes(epoch));
         }
+        window.hold_bytes(get_max_window_bytes(epoch));
+        window.release_bytes(get_max_window_bytes(epoch));
+        window.reopen_bytes(epoch, 10 * get_reopening_time(epoch), false);
+        assert_eq!(window.count_free_bytes(), get_min_window_bytes(epoch));
     }
 
     #[test]
-    fn shrinking_scale_takes_back_no_granted_byte() {
-        let epoch = &build_epoch(&[Stake(1); 4]);
-        let mut window = ReceiveWindow::new(epoch, ValidatorIndex(0));
-        window.hold_bytes(window.capacity_bytes);
-        for scale in [WindowScale(MAX_SCALE), WindowScale::default()] {
-            window.reopen_bytes(epoch, 10 * get_reopening_time(epoch), scale);
-            assert_eq!(window.count_free_bytes(), window.capacity_bytes);
+    fn loans_end_at_half_of_the_total_rate_or_with_a_late_evaluator() {
+        let (epoch, interval) = (&build_epoch(&[Stake(1); 4]), Duration::from_millis(20));
+        let cases = [(0.34, false, true), (0.55, false, false), (0.0, true, false)];
+        for (utilization, is_evaluator_late, expected) in cases {
+            let mut contention = Contention { is_evaluator_late, ..Contention::default() };
+            let rate = utilization * 4.0 * get_reopening_rate(epoch);
+            for _ in 0..1000 {
+                contention.add_bytes((rate * interval.as_secs_f64()) as usize);
+                contention.add_time(epoch, interval);
+            }
+            assert_eq!(contention.can_lend(epoch), expected, "utilization is {utilization}");
         }
     }
 }

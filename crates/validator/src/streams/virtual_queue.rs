@@ -9,7 +9,7 @@ use proofledger_types::{Epoch, ValidatorIndex};
 
 use super::receive_window::{get_reopening_time, get_window_bytes};
 
-/// The queue drains at this fraction of the rate at which the author's receive window reopens. With the
+/// The queue drains at this fraction of the rate at which the author's guaranteed window reopens. With the
 /// default limits, that is 98 MB/s to all peers of a large committee.
 const RATE_FRACTION: f64 = 0.8;
 /// The responses to one commit arrive together, so this much of the queue is not reported.

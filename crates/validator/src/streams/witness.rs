@@ -11,7 +11,7 @@ use proofledger_types::{
 
 use super::batching::MAX_DELAY;
 use super::promises::Promises;
-use super::receive_window::{ReceiveWindow, WindowScale};
+use super::receive_window::{Contention, ReceiveWindow, can_borrow};
 use super::timeline::trace_step;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::log_backlog::LogBacklog;
@@ -83,7 +83,7 @@ pub(crate) struct Witness {
     pub promises: Promises,
     leader_round: Round,
     reopened_at: Option<Duration>,
-    window_scale: WindowScale,
+    contention: Contention,
 }
 
 impl Witness {
@@ -103,7 +103,7 @@ impl Witness {
             promises: Promises::new(epoch.clone(), own_index, signing_key),
             leader_round: start_round,
             reopened_at: None,
-            window_scale: WindowScale::default(),
+            contention: Contention::default(),
             epoch,
         };
         witness.reset_connection(own_index);
@@ -170,8 +170,12 @@ impl Witness {
             && author.held_count < limits.held_fragments
             && fragment.round <= progress.highest_round + MAX_FRAGMENT_ROUNDS_AHEAD
             && self.is_needed(fragment);
-        let is_promised = is_held && can_promise && self.promises.can_promise(progress, fragment);
+        let is_promised = is_held
+            && can_promise
+            && author.window.is_guaranteed(byte_count)
+            && self.promises.can_promise(progress, fragment);
         if is_held {
+            self.contention.add_bytes(byte_count);
             self.hold_fragment(fragment.clone());
         }
         if is_promised {
@@ -287,10 +291,11 @@ impl Witness {
     /// the capacity just when crashes slow the rounds, while clients send as much as before.
     pub fn reopen_windows(&mut self, now: Duration) {
         let elapsed = now - self.reopened_at.replace(now).unwrap_or(now);
-        self.window_scale.add_time(&self.epoch, elapsed);
+        self.contention.add_time(&self.epoch, elapsed);
+        let can_lend = self.contention.can_lend(&self.epoch);
         for author in &mut self.authors {
-            let scale = self.window_scale.select_for(author.ordered_round, self.leader_round);
-            author.window.reopen_bytes(&self.epoch, elapsed, scale);
+            let has_loan = can_lend && can_borrow(author.ordered_round, self.leader_round);
+            author.window.reopen_bytes(&self.epoch, elapsed, has_loan);
         }
     }
 
@@ -313,8 +318,7 @@ impl Witness {
     /// Releases the fragments that `evaluated` orders or lets expire. Their bytes leave the window
     /// even while a promise is open, because the forwarding that ends it needs windows too.
     pub fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
-        let round_count = evaluated.leader_round.saturating_sub(self.leader_round);
-        self.window_scale.add_evaluated_rounds(round_count);
+        self.contention.is_evaluator_late = evaluated.load.is_late();
         self.leader_round = evaluated.leader_round;
         for ordered in &evaluated.fragments {
             trace_step!("evaluated", ordered.digest());

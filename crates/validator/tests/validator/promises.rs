@@ -355,6 +355,27 @@ fn small_key_gets_a_small_receive_window() {
 }
 
 #[test]
+fn small_key_whose_fragments_are_ordered_is_lent_a_window_without_promises() {
+    let mut cluster = start_cluster();
+    let proof = cluster.encode_proof();
+    let body = build_body(vec![proof.clone()]);
+    WITNESSES.for_each(|witness| _ = cluster.send_fragment(witness, &body));
+    cluster.list_fragment(&body);
+    let round = ROUND + 14;
+    cluster.run_until_round(round);
+    let max_fragment_bytes = Limits::default().get_max_fragment_bytes();
+    let is_promised = Vec::from_iter((0..8).map(|index| {
+        let submissions = vec![vec![index; MAX_SUBMIT_BYTES].into()];
+        let body = FragmentBody { round, due_round: round + 50, ..build_body(submissions) };
+        cluster.request_promise(0, &body)
+    }));
+    let (storage, mut held_bytes) = (&cluster.get_validator(0).storage, 0);
+    storage.scan_stream_fragments(round, |it| held_bytes += it.fragment.count_bytes()).unwrap();
+    assert!(held_bytes > 7 * max_fragment_bytes, "the witness holds {held_bytes} bytes");
+    assert_eq!(is_promised, [true, true, false, false, false, false, false, false]);
+}
+
+#[test]
 fn author_with_an_overdue_promise_gets_no_other() {
     let mut cluster = start_cluster();
     let body = build_body(vec![cluster.encode_proof()]);
