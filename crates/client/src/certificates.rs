@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
+use crate::connection::DialPriority;
 use crate::endpoint::Endpoint;
 use crate::policy::{CheckpointPosition, add_jitter};
 
@@ -164,15 +165,20 @@ impl Shared {
     /// near deadline. The later they are, the less often it asks.
     pub async fn watch_rounds(self: Arc<Self>) {
         let min_pause = self.timing.max_lag / 4;
+        let mut next_request = (Duration::ZERO, CheckpointPosition::default());
         loop {
             sleep(min_pause).await;
-            if self.view.load().is_certificate_late()
+            let (view, dial_budget) =
+                (self.view.load_full(), &self.connection_settings.dial_budget);
+            if view.is_certificate_late()
                 && self.round_bound_request_count.load(Relaxed) > 0
+                && (self.get_time() >= next_request.0 || view.clock.head > next_request.1)
+                && !dial_budget.has_common_fault(view.committee())
             {
                 self.bound_round().await;
-                let lateness = self.get_time().saturating_sub(self.view.load().clock.head_date);
-                let pause = add_jitter((lateness / 2).min(self.timing.poll_interval));
-                sleep(pause.saturating_sub(min_pause)).await;
+                let (now, clock) = (self.get_time(), self.view.load().clock);
+                let lateness = now.saturating_sub(clock.head_date);
+                next_request = (now + add_jitter(lateness / 2), clock.head);
             }
         }
     }
@@ -199,7 +205,8 @@ impl Shared {
         self: &Arc<Self>,
         validator: ValidatorId,
     ) -> Result<(), ClientError> {
-        let endpoint = &self.get_link(validator).endpoint.for_single_request();
+        let endpoint = self.get_link(validator).endpoint.for_single_request();
+        let endpoint = &endpoint.with_priority(DialPriority::Paced);
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
         self.accept_newest_checkpoint(endpoint, &certified).await
     }

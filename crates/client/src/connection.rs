@@ -4,6 +4,7 @@
 //! that it uses. HTTP/2 needs one connection, and HTTP/1.1 one per open request.
 
 mod dial;
+mod dial_budget;
 mod established;
 mod probe;
 mod provider;
@@ -25,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub(crate) use self::dial::ConnectionSettings;
+pub(crate) use self::dial_budget::DialPriority;
 use self::established::{Connection, Lease, SendError};
 pub use self::probe::ApiProbe;
 pub(crate) use self::provider::{ProviderConnection, ProviderTarget};
@@ -36,6 +38,7 @@ use crate::policy::Backoff;
 const MAX_HTTP1_CONNECTIONS: usize = 64;
 /// A request is given to this many connections, if each closes before it has sent the request.
 const MAX_SEND_ATTEMPTS: u32 = 3;
+const NOT_DIALED: &str = "not dialed yet, because more than 1/3 of stake is unreachable";
 
 pub(crate) type ResponseBody = BoxBody<Bytes, hyper::Error>;
 type ConnectionError = Arc<dyn Error + Send + Sync>;
@@ -49,8 +52,7 @@ fn create_error(message: impl Into<String>) -> ConnectionError {
 pub(crate) struct ConnectionUse {
     /// The connection stays open for this long after the response body is dropped.
     pub idle_timeout: Duration,
-    /// No evidence waits for the request, so it yields if the validator refuses handshakes.
-    pub is_background: bool,
+    pub priority: DialPriority,
 }
 
 struct DialFailure {
@@ -138,6 +140,7 @@ impl ConnectionPool {
         state.connections.drain(..).for_each(|connection| connection.retire());
         (state.target, state.is_dialing, state.failure) = (target.into(), false, None);
         state.backoff.reset_delay();
+        self.settings.dial_budget.remove_failure(self.validator);
         self.signals.changed.notify_waiters();
         true
     }
@@ -222,20 +225,27 @@ impl ConnectionPool {
         }
         if !state.is_dialing && state.connections.len() < MAX_HTTP1_CONNECTIONS {
             if let Some(DialFailure { error, .. }) = &state.failure
-                && usage.is_background
+                && usage.priority == DialPriority::Background
                 && self.is_busy()
                 && !self.settings.admit_busy_dial()
             {
                 return Some(Err(error.clone()));
             }
+            let committee = self.credentials.chain.latest_epoch().roster();
+            if self.credentials.has_provider()
+                && !self.settings.dial_budget.admit_dial(committee, self.validator, usage.priority)
+            {
+                let last_error = state.failure.as_ref().map(|failure| failure.error.clone());
+                return Some(Err(last_error.unwrap_or_else(|| create_error(NOT_DIALED))));
+            }
             state.is_dialing = true;
             // It is a task, so that a cancelled request does not waste the validator's key exchange.
-            tokio::spawn(self.clone().run_dial(state.target.clone()));
+            tokio::spawn(self.clone().run_dial(state.target.clone(), usage.priority));
         }
         None
     }
 
-    async fn run_dial(self: Arc<Self>, target: Arc<Target>) {
+    async fn run_dial(self: Arc<Self>, target: Arc<Target>, priority: DialPriority) {
         let get_credential = || self.credentials.start_connection(self.validator);
         let result = self.settings.dial_target(&target, get_credential, self.signals.clone()).await;
         let mut state = self.state.lock();
@@ -243,6 +253,8 @@ impl ConnectionPool {
             return;
         }
         (state.is_dialing, state.dial_count) = (false, state.dial_count + 1);
+        let committee = self.credentials.chain.latest_epoch().roster();
+        self.settings.dial_budget.record_dial(committee, self.validator, priority, result.is_ok());
         match result {
             Ok(connection) => {
                 state.connections.push(connection);

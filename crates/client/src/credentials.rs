@@ -7,7 +7,7 @@
 //! A validator honors a credential only on the connection that shows it first, so each connection
 //! gets later ones.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -56,17 +56,31 @@ struct ValidatorState {
     urgent_count: usize,
     /// The indexes of the further accounts whose credentials the validator has asked for.
     requested_indexes: Vec<usize>,
+    /// The accounts whose current key the validator has refused, so that it is shown the other one.
+    switched_accounts: HashSet<Account>,
+}
+
+/// The current key of an account, and the other one of a rotation.
+struct AccountKeys {
+    current: SigningKey,
+    other: Option<SigningKey>,
+}
+
+impl AccountKeys {
+    fn select_key(&self, is_switched: bool) -> &SigningKey {
+        self.other.as_ref().filter(|_| is_switched).unwrap_or(&self.current)
+    }
 }
 
 #[derive(Default)]
 struct State {
     /// The providers, or the customers if there is no provider. A connection is in only one pool.
-    keys: IndexMap<Account, SigningKey>,
+    keys: IndexMap<Account, AccountKeys>,
     validators: HashMap<ValidatorId, ValidatorState>,
 }
 
 pub(crate) struct Credentials {
-    chain: Arc<Chain>,
+    pub chain: Arc<Chain>,
     network_time: Arc<NetworkTime>,
     state: Mutex<State>,
 }
@@ -92,16 +106,28 @@ impl Credentials {
             (Some((Account::Customer(_), _)), Account::Provider(_)) => *state = State::default(),
             _ => {}
         }
-        if state.keys.get(&account).is_none_or(|known| known.public_key() != key.public_key())
-            && let (index, Some(_)) = state.keys.insert_full(account, key.clone())
+        let create_keys = || AccountKeys { current: key.clone(), other: None };
+        if state.keys.get(&account).is_none_or(|it| it.current.public_key() != key.public_key())
+            && let (index, Some(previous)) = state.keys.insert_full(account, create_keys())
         {
+            state.keys[index].other = Some(previous.current);
             // Validators revoke the credentials of a replaced key.
             for validator in state.validators.values_mut() {
+                validator.switched_accounts.remove(&account);
                 match index {
                     0 => validator.first_header = None,
                     _ => validator.further_index = index - 1,
                 }
             }
+        }
+    }
+
+    /// Records that a rotation can make `key` the current key of `account`.
+    pub fn add_next_key(&self, account: Account, key: &SigningKey) {
+        let mut state = self.state.lock();
+        let keys = state.keys.get_mut(&account);
+        if let Some(keys) = keys.filter(|keys| keys.current.public_key() != key.public_key()) {
+            keys.other = Some(key.clone());
         }
     }
 
@@ -120,17 +146,30 @@ impl Credentials {
         }
     }
 
-    /// Makes the next request to `validator` show new credentials of the first of `providers`.
-    pub fn request_credentials(&self, validator: ValidatorId, providers: &[ProviderId]) {
+    /// Makes the next request to `validator` show new credentials of the first of `providers`, and
+    /// returns those. The ones among `refused` get their other key, at this validator alone.
+    pub fn request_credentials(
+        &self,
+        validator: ValidatorId,
+        providers: &[ProviderId],
+        refused: &[Account],
+    ) -> Vec<Account> {
         let State { keys, validators } = &mut *self.state.lock();
         let state = validators.entry(validator).or_default();
         let indexes = providers.iter().filter_map(|&id| keys.get_index_of(&Account::Provider(id)));
         state.requested_indexes = indexes.collect();
-        if state.requested_indexes.contains(&0) {
-            state.first_header = None;
-        }
+        let first_index = state.requested_indexes.contains(&0).then_some(0);
+        state.first_header.take_if(|_| first_index.is_some());
         state.requested_indexes.retain(|&index| index > 0);
         state.requested_indexes.truncate(MAX_CREDENTIALS_PER_REQUEST - 1);
+        let indexes = first_index.iter().chain(&state.requested_indexes);
+        let accounts = Vec::from_iter(indexes.filter_map(|&index| Some(*keys.get_index(index)?.0)));
+        for account in accounts.iter().filter(|account| refused.contains(account)) {
+            if !state.switched_accounts.remove(account) {
+                state.switched_accounts.insert(*account);
+            }
+        }
+        accounts
     }
 
     /// Records a new connection to `validator`, and returns its handshake credential.
@@ -138,6 +177,7 @@ impl Credentials {
         let State { keys, validators } = &mut *self.state.lock();
         let ((&account, key), state) = (keys.first()?, validators.entry(validator).or_default());
         (state.first_header, state.further_index) = (None, 0);
+        let key = key.select_key(state.switched_accounts.contains(&account));
         let now = state.handshake_time.advance(self.network_time.get_credential_time());
         Some(
             Credential::sign_for_handshake(&self.chain, validator, account, key, now)
@@ -149,13 +189,14 @@ impl Credentials {
     pub fn build_headers(&self, validator: ValidatorId) -> Vec<HeaderValue> {
         let State { keys, validators } = &mut *self.state.lock();
         let Some(further_key_count) = keys.len().checked_sub(1) else { return Vec::new() };
+        let (state, now) =
+            (validators.entry(validator).or_default(), self.network_time.get_credential_time());
         let sign_header = |index: usize, time| -> HeaderValue {
             let (&account, key) = keys.get_index(index).expect("the index is below the length");
+            let key = key.select_key(state.switched_accounts.contains(&account));
             let credential = Credential::sign(&self.chain, validator, account, key, time);
             credential.to_header().try_into().expect("hexadecimal is a valid header")
         };
-        let (state, now) =
-            (validators.entry(validator).or_default(), self.network_time.get_credential_time());
         state.first_header.take_if(|_| !state.first_time.is_recent(now));
         let first_header =
             state.first_header.get_or_insert_with(|| sign_header(0, state.first_time.advance(now)));

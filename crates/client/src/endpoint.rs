@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::byte_budget::ByteBudget;
 use crate::committee::CommitteeTags;
-use crate::connection::{ConnectionPool, ConnectionUse, ResponseBody};
+use crate::connection::{ConnectionPool, ConnectionUse, DialPriority, ResponseBody};
 use crate::downloads::Downloads;
 use crate::local_delay::await_answer;
 use crate::response_limits::{compute_transfer_time, get_max_response_bytes};
@@ -58,7 +58,10 @@ impl Endpoint {
             validator: pool.validator,
             request_timeout: config.request_timeout,
             refuses_stale_answers: false,
-            usage: ConnectionUse { idle_timeout: config.idle_timeout, is_background: false },
+            usage: ConnectionUse {
+                idle_timeout: config.idle_timeout,
+                priority: DialPriority::Foreground,
+            },
             downloads,
             tags,
             pool,
@@ -74,9 +77,12 @@ impl Endpoint {
 
     /// Is [`Self::for_single_request`] for requests on which no guarantee depends, such as pings.
     pub fn for_background(&self) -> Self {
-        let mut endpoint = self.for_single_request();
-        endpoint.usage.is_background = true;
-        endpoint
+        self.for_single_request().with_priority(DialPriority::Background)
+    }
+
+    pub fn with_priority(mut self, priority: DialPriority) -> Self {
+        self.usage.priority = priority;
+        self
     }
 
     /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.

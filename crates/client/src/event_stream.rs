@@ -240,6 +240,8 @@ impl<T> EventStream<T> {
             let validator_count = self.client.chain().latest_epoch().committee().size();
             let max_line_bytes = MAX_EVENT_BYTES + ENDORSEMENT_JSON_BYTES * validator_count;
             let result = self.client.fetch_from_any(|endpoint| async move {
+                // A stream ends only when its client leaves the validator.
+                let endpoint = endpoint.for_single_request();
                 let response = endpoint.open_response(path, "text/event-stream", None);
                 let chunks = endpoint.apply_timeout(response).await?.into_data_stream();
                 let (validator, downloads) = (endpoint.validator, endpoint.downloads.clone());

@@ -105,7 +105,8 @@ impl Shared {
         }
     }
 
-    /// Makes `validator` the last choice of every call and session until a probe succeeds.
+    /// Makes `validator` the last choice of every call and session until a probe succeeds, or
+    /// a common fault ends in which it was unreachable.
     pub fn mark_failing(self: &Arc<Self>, validator: ValidatorId, cause: &dyn Display) {
         let mut checks = self.get_link(validator).checks.lock();
         if checks.failure.is_none() {
@@ -157,8 +158,30 @@ impl Shared {
 
     async fn probe_validator(self: Arc<Self>, validator: ValidatorId, first_delay: Duration) {
         let link = self.get_link(validator);
-        let endpoint = link.endpoint.for_background();
         self.wake_subscribers(validator);
+        // A probe of each validator would be one more handshake at all of them, for every client.
+        let wait_for_recovery = async {
+            loop {
+                self.connection_settings.dial_budget.wait_for_recovery(validator).await;
+                if !link.endpoint.pool.is_busy() {
+                    return link.checks.lock().probe_delay = Duration::ZERO;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_recovery => {}
+            () = self.probe_until_ready(validator, first_delay) => {}
+        }
+        tracing::debug!(%validator, "using validator again");
+        let mut checks = link.checks.lock();
+        (checks.failure, checks.recovered_at) = (None, self.get_time());
+        self.update_view(|view| view.set_failing(validator, false));
+    }
+
+    async fn probe_until_ready(&self, validator: ValidatorId, first_delay: Duration) {
+        let link = self.get_link(validator);
+        let endpoint = link.endpoint.for_background();
         let max_delay = (self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         let (mut delay, mut backoff) =
             (add_jitter(first_delay), Backoff::new(2 * first_delay, max_delay));
@@ -191,9 +214,5 @@ impl Shared {
             }
             delay = backoff.take_delay();
         }
-        tracing::debug!(%validator, "using validator again");
-        let mut checks = link.checks.lock();
-        (checks.failure, checks.recovered_at) = (None, self.get_time());
-        self.update_view(|view| view.set_failing(validator, false));
     }
 }

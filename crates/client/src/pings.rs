@@ -88,6 +88,9 @@ impl Shared {
         let mut repeat_backoff = Backoff::new(poll_interval / 8, poll_interval * MAX_WAVE_POLLS);
         let mut repeat_at = Duration::ZERO;
         for wave_count in 1.. {
+            while self.connection_settings.dial_budget.is_awaiting_first_connection() {
+                sleep(poll_interval / 16).await;
+            }
             let request = self.ping_queue.wave_request.notified();
             for validator in self.ping_queue.take_validators(&self.view.load()) {
                 self.spawn_task(self.clone().ping_validator(validator));

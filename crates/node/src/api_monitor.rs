@@ -8,13 +8,15 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use proofledger_client::ApiProbe;
-use proofledger_types::api::compute_heartbeat_interval;
+use proofledger_types::api::compute_heartbeat_timeout;
 use proofledger_types::{Chain, PublicKey, Roster, Stake, ValidatorId};
 use proofledger_validator::ApiObservation;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
+/// One failed round of probes then requests no pause.
+const PROBE_ROUNDS_PER_TIMEOUT: u32 = 4;
 /// The validators that are probed in each interval while none fails. Byzantine ones that still answer
 /// delay the detection of an outage by an interval with a probability of about 1/27.
 const SAMPLE_SIZE: usize = 3;
@@ -29,7 +31,8 @@ pub(crate) async fn monitor_apis(
     report: impl Fn(ApiObservation),
 ) {
     let parameters = chain.latest_epoch().parameters();
-    let (period, probe) = (compute_heartbeat_interval(parameters), ApiProbe::new(parameters));
+    let period = compute_heartbeat_timeout(parameters) / PROBE_ROUNDS_PER_TIMEOUT;
+    let probe = ApiProbe::new(parameters);
     let (probe, book_owner) = (Arc::new(probe), chain.clone());
     let is_reachable = move |validator| {
         let addresses = book_owner.get_addresses(validator);

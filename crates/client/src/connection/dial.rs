@@ -19,6 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 
+use super::dial_budget::DialBudget;
 use super::established::Connection;
 use super::target::{Server, Target};
 use super::{ConnectionError, PoolSignals, create_error};
@@ -46,6 +47,7 @@ const ADDRESS_CHECK_POLLS: u32 = 2;
 pub(crate) struct ConnectionSettings {
     pub(super) resolver: Resolver,
     pub(super) dial_backoff: Backoff,
+    pub dial_budget: Arc<DialBudget>,
     pub(super) request_timeout: Duration,
     pub(super) address_check_interval: Duration,
     busy_dial_interval: Duration,
@@ -66,6 +68,7 @@ impl ConnectionSettings {
         Ok(Self {
             resolver: Resolver::new(config.name_service.clone()),
             dial_backoff: Backoff::new(MIN_DIAL_DELAY, max_dial_delay),
+            dial_budget: DialBudget::new(max_dial_delay).into(),
             request_timeout: config.request_timeout,
             address_check_interval: timing.poll_interval * ADDRESS_CHECK_POLLS,
             busy_dial_interval: timing.poll_interval / BUSY_DIALS_PER_POLL,
@@ -81,10 +84,10 @@ impl ConnectionSettings {
     }
 
     pub fn ignore_validity_periods(&self, config: &ClientConfig) -> Result<Self, ClientError> {
-        Ok(Self {
-            tls: build_tls(config, &self.validator_hosts, ValidityCheck::Skipped)?,
-            ..self.clone()
-        })
+        // These connections say nothing about those that check the periods.
+        let dial_budget = DialBudget::new(Duration::ZERO).into();
+        let tls = build_tls(config, &self.validator_hosts, ValidityCheck::Skipped)?;
+        Ok(Self { tls, dial_budget, ..self.clone() })
     }
 
     pub(super) fn ignore_certificates(&self, config: &ClientConfig) -> Result<Self, ClientError> {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    CertifiedSubmission, QueueDelay, Receipt, SlotId, Statement, Submission, ValidatorId,
+    CertifiedSubmission, Obligation, QueueDelay, Receipt, SlotId, Statement, Submission,
+    ValidatorId,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -43,6 +44,10 @@ impl Batch {
         let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
         Arc::new(Self { submission, jobs, byte_count, is_resigned: false })
     }
+
+    pub(super) fn is_response(&self) -> bool {
+        matches!(self.jobs[0].statement.obligation, Obligation::Response { .. })
+    }
 }
 
 /// One send of a batch to one validator.
@@ -59,6 +64,8 @@ pub struct Attempt {
     pub(super) sent_at: Duration,
     /// The bytes that the session had in flight, including these.
     pub(super) flight_bytes: usize,
+    /// It has taken room from the session's budget for copies.
+    pub(super) is_budgeted_copy: bool,
 }
 
 impl Attempt {

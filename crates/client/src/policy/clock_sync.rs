@@ -54,7 +54,13 @@ impl ClockSync {
         let required_at = view.last_status_at.saturating_sub(lifetime);
         self.generation == clock.head.generation
             && self.proven_at >= Some(required_at.max(clock.doubted_at).max(self.resumed_at))
-            && view.last_status_at <= clock.get_current_time(clock.head) + view.timing.max_lag
+            && !view.is_head_overdue()
+    }
+
+    /// Returns whether an honest validator has had no newer certificate, long after the newest one.
+    fn is_halt_proven(&self, view: &NetworkView) -> bool {
+        let late_at = view.clock.head_received_at + view.timing.max_lag;
+        self.proven_at > Some(late_at.max(self.resumed_at))
     }
 
     /// The monotonic clock does not count a suspension of the machine, so a jump of `wall_time` ends the
@@ -75,7 +81,11 @@ impl ClockSync {
             (self.head, self.round_count) = (view.clock.head, 0);
         }
         let is_swept = self.unanswered_count >= view.committee().size();
-        let pace = if self.answers.is_empty() && !is_swept { Pace::Sweep } else { Pace::Proof };
+        let pace = match self.answers.is_empty() {
+            _ if is_swept || self.is_halt_proven(view) => Pace::Outage,
+            true => Pace::Sweep,
+            false => Pace::Proof,
+        };
         let targets = match is_swept {
             true => self.walk.take_step(view, pace),
             false => self.walk.take_sample(view),

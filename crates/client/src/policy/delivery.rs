@@ -63,6 +63,10 @@ impl Delivery {
         self.iter_validators(AttemptState::InFlight)
     }
 
+    pub fn has_open_request(&self) -> bool {
+        self.iter_in_flight().next().is_some()
+    }
+
     /// Iterates over the validators that answered with `result`.
     pub fn iter_supporters(&self, result: ItemResult) -> impl Iterator<Item = ValidatorId> {
         self.iter_validators(AttemptState::Answered(result))

@@ -56,6 +56,14 @@ enum Step {
     Receipted,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SendLimit {
+    /// The windows have admitted the send, or it is the fallback's.
+    None,
+    /// A send beside an open request needs [room](uplink) for a copy.
+    CopyBudget,
+}
+
 /// A batch on its way.
 #[derive(Debug)]
 struct Transfer {
@@ -160,6 +168,11 @@ impl Sender {
         self.next_id
     }
 
+    #[cfg(test)]
+    pub fn set_uplink_limit(&mut self, limit_bytes: usize) {
+        self.uplink.set_limit(limit_bytes);
+    }
+
     pub fn release_item(&mut self, id: BatchId) {
         let transfer = self.transfers.get_mut(&id).expect("a batch outlives its items");
         transfer.unreleased_count -= 1;
@@ -200,32 +213,43 @@ impl Sender {
     }
 
     fn set_in_flight(&mut self, transfer: &mut Transfer, is_in_flight: bool) {
-        match (std::mem::replace(&mut transfer.is_in_flight, is_in_flight), is_in_flight) {
-            (false, true) => self.uplink.flight_bytes += transfer.batch.byte_count,
-            (true, false) => self.uplink.flight_bytes -= transfer.batch.byte_count,
-            _ => {}
+        if std::mem::replace(&mut transfer.is_in_flight, is_in_flight) != is_in_flight {
+            self.uplink.set_in_flight(&transfer.batch, is_in_flight);
         }
     }
 
-    /// Sends to `targets`, and restarts the timer.
+    /// Returns whether the batch has no open request, or the uplink has room for a copy.
+    fn can_resend(&self, now: Duration, transfer: &Transfer) -> bool {
+        !transfer.delivery.has_open_request() || self.uplink.has_copy_room(now, &transfer.batch)
+    }
+
+    /// Sends to as many of `targets` as `limit` allows, and restarts the timer.
     fn send_batch(
         &mut self,
-        context @ Context { now, view }: Context,
+        Context { now, view }: Context,
         id: BatchId,
         transfer: &mut Transfer,
-        targets: &[ValidatorId],
+        (targets, limit): (&[ValidatorId], SendLimit),
     ) {
-        let targets = &targets[..targets.len().min(self.count_allowed_sends(context, transfer))];
         let expects_certified_receipt = now < transfer.deadline.certifiable_until;
         let doubling_count = transfer.late_validators.len().saturating_sub(1).min(3);
         let timeout = view.get_timeout(expects_certified_receipt) * (1 << doubling_count);
         self.set_step(id, transfer, Step::Sent, now + timeout - PROBE_TIMEOUT);
-        if let Some(&validator) = targets.first() {
-            (transfer.validator, transfer.link_delay) = (validator, self.uplink.get_queue_time());
-            (transfer.sent_at, transfer.check_count) = (now, 0);
-            self.set_in_flight(transfer, true);
-        }
-        for &validator in targets {
+        for (index, &validator) in targets.iter().enumerate() {
+            if limit == SendLimit::CopyBudget && !self.can_resend(now, transfer) {
+                break;
+            }
+            let is_budgeted_copy =
+                limit == SendLimit::CopyBudget && transfer.delivery.has_open_request();
+            if is_budgeted_copy {
+                self.uplink.record_copy(now, &transfer.batch);
+            }
+            if index == 0 {
+                (transfer.validator, transfer.link_delay) =
+                    (validator, self.uplink.get_queue_time());
+                (transfer.sent_at, transfer.check_count) = (now, 0);
+                self.set_in_flight(transfer, true);
+            }
             transfer.delivery.record_send(validator);
             self.load.get_window(validator).flight_bytes += transfer.batch.byte_count;
             self.actions.push(Action::Send(Attempt {
@@ -235,22 +259,23 @@ impl Sender {
                 expects_certified_receipt,
                 id,
                 sent_at: now,
-                flight_bytes: self.uplink.flight_bytes,
+                flight_bytes: self.uplink.count_flight_bytes(),
+                is_budgeted_copy,
             }));
         }
     }
 
     /// Sends what the windows allow, in deadline order. Returns when to call `handle_timeout`.
     pub fn send_queued(&mut self, context: Context) -> Duration {
-        while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room(context.now))
+        while let Some(&(_, id)) = self.queue.first()
+            && self.uplink.has_room(context.now, &self.transfers[&id].batch)
         {
             let Transfer { batch, delivery, .. } = &*self.transfers[&id];
             let targets = if delivery.count_validators() > 0 {
                 self.select_retry_targets(context, id)
             } else {
-                let byte_counts = (batch.byte_count, self.uplink.flight_bytes);
-                let obligation = batch.jobs[0].statement.obligation;
-                let is_response = matches!(obligation, Obligation::Response { .. });
+                let byte_counts = (batch.byte_count, self.uplink.count_flight_bytes());
+                let is_response = batch.is_response();
                 let choice =
                     self.load.choose_validator(context, &self.route, byte_counts, is_response);
                 // A false table can exclude every validator that has room.
@@ -268,7 +293,7 @@ impl Sender {
             let Some(targets) = targets else { break };
             self.uplink.defer_probe(context.now);
             self.update_transfer(context, id, |sender, transfer| {
-                sender.send_batch(context, id, transfer, &targets);
+                sender.send_batch(context, id, transfer, (&targets, SendLimit::None));
             });
         }
         if self.load.take_refresh_request(context.now) {
@@ -316,6 +341,9 @@ impl Sender {
             }
         }
         window.flight_bytes -= byte_count;
+        if attempt.is_budgeted_copy {
+            self.uplink.record_copy_answer(&attempt.batch, now - attempt.sent_at);
+        }
         if !is_refused(Rejection::NotReady) {
             view.download_rates.record_answer(now, attempt.validator);
         }

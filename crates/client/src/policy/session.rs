@@ -198,6 +198,12 @@ impl Session {
         })
     }
 
+    /// Stands for the receipts that raise the limit on the bytes in flight to 512 KiB.
+    #[cfg(test)]
+    pub(super) fn assume_fast_uplink(&mut self) {
+        self.sender.set_uplink_limit(512 << 10);
+    }
+
     pub fn route(&self) -> &Route {
         &self.sender.route
     }

@@ -220,7 +220,10 @@ impl StatusPoller {
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
-        let is_wide = self.query_count > 0 && view.get_input_time(now) >= overdue_at;
+        // The walk for certificates finds any newer status, and serves all sessions of the client.
+        let is_walk_enough = self.position == Some(view.clock.head) && view.is_head_overdue();
+        let is_wide =
+            self.query_count > 0 && !is_walk_enough && view.get_input_time(now) >= overdue_at;
         // Every cancelled copy has wasted what was in flight.
         let is_wide =
             is_wide && (self.cancelled.is_empty() || self.count_admitted(context, now) > 2);

@@ -15,6 +15,7 @@ mod scenario;
 mod scripted;
 mod sending;
 mod simulation;
+mod slow_uplink;
 mod spreading;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use proofledger_types::{Obligation, Round};
 
+pub(super) use self::chain_model::build_proof_batch;
 use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
 use self::simulation::Simulation;
 use super::SessionEvent;

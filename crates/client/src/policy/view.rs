@@ -195,6 +195,11 @@ impl NetworkView {
         self.last_status_at > self.clock.head_date + self.timing.max_lag
     }
 
+    /// Returns whether a later checkpoint may be hidden. The client then walks through the committee.
+    pub(super) fn is_head_overdue(&self) -> bool {
+        self.last_status_at > self.clock.get_current_time(self.clock.head) + self.timing.max_lag
+    }
+
     pub fn record_ping(&mut self, validator: ValidatorId, round_trip_time: Duration) {
         if !self.committee().contains(validator) {
             return;

@@ -15,9 +15,10 @@ use super::{NetworkView, Targets};
 pub(super) enum Pace {
     /// A quarter of a poll interval. It looks for any validator that works, for one cycle only.
     Sweep,
-    /// One poll interval, so that no status becomes overdue during a halt.
+    /// One poll interval, while the newest checkpoint may be hidden.
     Proof,
-    /// Two poll intervals, which is half a response window.
+    /// Two poll intervals, which is half a response window. An honest validator has had nothing newer,
+    /// or none has answered.
     Outage,
 }
 

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Driver;
 use crate::Client;
 use crate::client::Shared;
+use crate::endpoint::Endpoint;
 
 /// New subscribers get their streams at most this often.
 const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,6 +60,16 @@ fn normalize_subscribers(subscribers: &mut Vec<Subscriber>, validator: Validator
 }
 
 impl Shared {
+    /// Returns the endpoint for a query of sessions. Only the connection to a validator that streams their
+    /// challenges stays open afterwards, because a fault makes them ask many others once.
+    pub(super) fn get_query_endpoint(&self, validator: ValidatorId) -> Endpoint {
+        let link = self.get_link(validator);
+        match link.sessions.challenge_feed.subscribers.lock().is_empty() {
+            true => link.endpoint.for_single_request(),
+            false => link.endpoint.clone(),
+        }
+    }
+
     /// Lets the sessions that stream from a failing `validator` move to another one.
     pub fn wake_subscribers(&self, validator: ValidatorId) {
         let subscribers =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::api::{
-    HEARTBEAT_PATH, HeartbeatRequest, HeartbeatResponse, MAX_CREDENTIALS_PER_REQUEST,
+    Account, HEARTBEAT_PATH, HeartbeatRequest, HeartbeatResponse, MAX_CREDENTIALS_PER_REQUEST,
     MAX_HEARTBEAT_PROVIDERS,
 };
 use proofledger_types::{ProviderId, ValidatorId, encode};
@@ -38,6 +38,9 @@ impl Driver {
     /// Sends heartbeats for as long as the session's status requires them.
     pub(super) fn start_heartbeats(self: &Arc<Self>) {
         let shared = &self.client.shared;
+        if let Some(key) = &self.config.next_key {
+            shared.credentials.add_next_key(Account::Provider(self.config.provider), key);
+        }
         let mut state = shared.heartbeats.state.lock();
         state.drivers.insert(Arc::as_ptr(self).addr(), Arc::downgrade(self));
         if !std::mem::replace(&mut state.is_running, true) {
@@ -97,13 +100,15 @@ impl Shared {
         is_running.then(|| schedule.due_at())
     }
 
-    /// Repeats `request` with the credentials that `validator` says it lacks.
+    /// Repeats `request` with the credentials that `validator` says it lacks, and then with their other
+    /// keys, because a validator revokes a rotated key before the session's status shows that.
     async fn send_heartbeat(&self, validator: ValidatorId, request: &HeartbeatRequest) {
         let _guard = self.get_link(validator).heartbeat_lock.lock().await;
         let (endpoint, provider_count) =
             (&self.get_link(validator).endpoint, request.providers.len());
         let max_bytes = 1024 + provider_count * size_of::<ProviderId>();
-        for _ in 0..=provider_count.div_ceil(MAX_CREDENTIALS_PER_REQUEST - 1) {
+        let mut shown = Vec::new();
+        for _ in 0..=2 * provider_count.div_ceil(MAX_CREDENTIALS_PER_REQUEST - 1) {
             let answer = endpoint.post_binary(HEARTBEAT_PATH, encode(request).into(), max_bytes);
             let mut providers = match answer.await {
                 Ok(HeartbeatResponse { unauthenticated_providers }) => unauthenticated_providers,
@@ -113,7 +118,7 @@ impl Shared {
             if providers.is_empty() {
                 return;
             }
-            self.credentials.request_credentials(validator, &providers);
+            shown = self.credentials.request_credentials(validator, &providers, &shown);
         }
     }
 }

@@ -12,6 +12,7 @@ use super::Driver;
 use crate::ClientError;
 use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
+use crate::connection::DialPriority;
 use crate::downloads::{PROGRESS, Progress};
 
 /// A status of up to this size is never cancelled, so no other validator's answer can delay it.
@@ -137,7 +138,7 @@ impl Shared {
             statistics.status_query_count += providers.len() as u64;
             statistics.status_request_count += 1;
         }
-        let endpoint = &self.get_link(validator).endpoint;
+        let endpoint = &self.get_query_endpoint(validator).with_priority(DialPriority::Paced);
         let answer = endpoint.fetch_statuses(providers).await?;
         self.accept_newest_checkpoint(endpoint, &answer.certified).await?;
         Ok(answer)

@@ -122,6 +122,39 @@ async fn session_dials_few_validators_per_poll_interval_while_all_refuse_handsha
     assert!(rate <= 50.0, "{rate} dials per poll interval");
 }
 
+/// No validator serves its status, so a probe cannot be what ends a failure.
+#[tokio::test]
+async fn first_connection_after_an_outage_ends_all_failures_without_probes() {
+    let network = start_large_committee(10, |request| match request.uri.path() {
+        "/v1/status" => Response::Hang,
+        _ => answer_idle_provider(request, Round(1)),
+    });
+    let mut genesis = network.await.0.chain.genesis().clone();
+    let mut addresses = Vec::new();
+    for (entry, index) in genesis.validators.iter_mut().zip(0..) {
+        addresses.push(entry.api_url.trim_start_matches("http://").parse::<SocketAddr>().unwrap());
+        entry.api_url = format!("http://validator.test:{}", addresses[index].port());
+    }
+    // A socket that is bound, and does not listen, refuses connections.
+    let closed_socket = TcpSocket::new_v4().unwrap();
+    closed_socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let (closed_address, is_down) =
+        (closed_socket.local_addr().unwrap(), Arc::new(Mutex::new(true)));
+    let flag = is_down.clone();
+    let name_service = NameService::new(move |name| {
+        let is_named = |address: &&SocketAddr| name.ends_with(&format!(":{}", address.port()));
+        let address = *addresses.iter().find(is_named).unwrap();
+        Ok(vec![if *flag.lock() { closed_address } else { address }])
+    });
+    let request_timeout = Duration::from_secs(3600);
+    let config = ClientConfig { name_service, request_timeout, ..Default::default() };
+    let client = Client::new(Chain::new(genesis).unwrap().into(), config).unwrap();
+    let _session = start_idle_session(&client, 0);
+    wait_until(async || client.list_failures().len() == VALIDATOR_COUNT).await;
+    *is_down.lock() = false;
+    wait_until(async || client.list_failures().len() < VALIDATOR_COUNT / 2).await;
+}
+
 #[tokio::test]
 async fn connections_come_from_the_source_address() {
     let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;

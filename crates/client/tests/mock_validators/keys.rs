@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use proofledger_client::*;
@@ -135,4 +136,51 @@ async fn session_with_only_the_new_key_accepts_no_receipt_under_index_0() {
     let is_done = |log: &ReceiptLog| log.has_receipt() && log.has_key_mismatch.load(Relaxed);
     let (_, receipts) = run_session(&[1], None, answer, is_done).await;
     assert!(receipts.is_empty(), "a signature of key 1 is accepted under key_index 0");
+}
+
+/// Half of the validators have revoked key 0, which the session's status still shows.
+#[tokio::test]
+async fn heartbeats_show_each_validator_the_key_that_it_accepts() {
+    let counted = BTreeSet::from(list_obligations(0));
+    let mut statuses =
+        Vec::from_iter((0..PROVIDER_COUNT).map(|index| build_status(index, &counted)));
+    statuses[0].registered_key = Some(derive_key(0).public_key());
+    statuses[0].is_heartbeat_required = true;
+    let stopped = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorded = stopped.clone();
+    let (_, client) = Network::start(move |request| {
+        match request.uri.path() {
+            HEARTBEAT_PATH => {}
+            "/v1/openings/stream" => return Response::IdleStream,
+            _ => return answer_with_statuses(request, Round(1), &statuses),
+        }
+        let HeartbeatRequest { mut providers, is_stopping } = decode(&request.body).unwrap();
+        let credential = Credential::from_header(request.headers[CREDENTIAL_HEADER].as_bytes());
+        let (validator, credential) = (request.validator, credential.unwrap());
+        let key = derive_key(validator.0 as KeyIndex % 2).public_key();
+        if credential.is_valid(
+            Domain::Credential,
+            &request.chain,
+            validator,
+            key,
+            SystemTime::now(),
+        ) {
+            providers.clear();
+            recorded.lock().extend(is_stopping.then_some(validator));
+        }
+        encode_response(&HeartbeatResponse { unauthenticated_providers: providers })
+    })
+    .await;
+    let session = client.start_session(SessionConfig {
+        next_key: Some(derive_key(1)),
+        ..SessionConfig::new(
+            ProviderId(0),
+            derive_key(0),
+            Arc::new(TokenEvidence),
+            Arc::new(|_, _| ()),
+        )
+    });
+    // The last heartbeat has a timeout, which a busy machine can exceed.
+    wait_until(async || session.get_progress().is_some()).await;
+    wait_until(async || session.close().await && stopped.lock().len() == 4).await;
 }

@@ -12,7 +12,8 @@ pub const HEARTBEAT_PATH: &str = "/v1/heartbeats";
 pub const MAX_HEARTBEAT_PROVIDERS: usize = 2048;
 /// A validator counts a heartbeat for this many rounds.
 pub const HEARTBEAT_TIMEOUT_ROUNDS: u64 = 40;
-const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+/// Shedding cannot lower this traffic, so it is the least that leaves a late heartbeat any time.
+const HEARTBEATS_PER_TIMEOUT: u32 = 2;
 
 /// Returns the least duration of [`HEARTBEAT_TIMEOUT_ROUNDS`].
 pub fn compute_heartbeat_timeout(parameters: &Parameters) -> Duration {

@@ -3,15 +3,15 @@
 //! Every validator receives each copy, and all authors wait for the same quorum. So a timeout only starts
 //! *checks*, which read load tables. A batch is copied to a validator whose table has just arrived, if
 //! its own validator is silent, or if that table promises a receipt in less time than the batch has
-//! waited. Tables can be false, so a budget limits the latter copies. The [fallback](super::fallback)
-//! bounds the time that any answers can cost.
+//! waited. Tables can be false, so a budget limits the latter copies. Every copy also needs room in the
+//! [uplink](super::uplink). The [fallback](super::fallback) bounds the time that any answers can cost.
 
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, LoadTable};
 use proofledger_types::{QueueDelay, ValidatorId};
 
-use super::{BatchId, Sender, Step, Transfer};
+use super::{BatchId, SendLimit, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
 use crate::policy::{Action, Context, Targets};
 
@@ -64,6 +64,11 @@ impl Sender {
     /// The first check asks only the batch's validator, which needs no new connection.
     pub(super) fn start_check(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
+        if !self.can_resend(now, transfer) {
+            // Tables and their connections would only load the link further.
+            transfer.check_count = transfer.check_count.max(1);
+            return self.set_step(id, transfer, Step::Sent, now + MIN_TIMEOUT);
+        }
         self.request_table(context, validator);
         transfer.check_count += 1;
         if transfer.check_count == 1 && !self.is_silent(context, validator, Duration::ZERO) {
@@ -155,6 +160,7 @@ impl Sender {
             let is_slow = input_time >= check.sent_at + expected * 3 / 2;
             if source == check.validator
                 || !transfer.delivery.can_send(source)
+                || !self.can_resend(context.now, transfer)
                 || !(is_silent || is_slow && (is_free || self.copy_budget.try_take_copy()))
             {
                 continue;
@@ -202,7 +208,7 @@ impl Sender {
         if !transfer.late_validators.contains(&late_validator) {
             transfer.late_validators.push(late_validator);
         }
-        self.send_batch(context, id, transfer, &[target]);
+        self.send_batch(context, id, transfer, (&[target], SendLimit::CopyBudget));
     }
 
     /// Blames the validators that made copies of the batch necessary, once `winner` has receipted it.

@@ -12,9 +12,8 @@ use proofledger_types::api::{ItemResult, LoadTable};
 use proofledger_types::margins::{FALLBACK_ROUNDS, OVERDUE_AGE_ROUNDS};
 use proofledger_types::{Round, ValidatorId};
 
-use super::copies::RETRY_TARGET_COUNT;
 use super::report::{KnownDeadline, Report};
-use super::{BatchId, Sender, Step, Transfer};
+use super::{BatchId, SendLimit, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
 use crate::policy::{Action, Context};
 
@@ -151,21 +150,6 @@ impl Sender {
         rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
     }
 
-    /// Returns how many more validators may get the batch now. Copies of an extent would fill a slow
-    /// link, so few are in flight until half of the window has passed, or the deadline is near.
-    pub(super) fn count_allowed_sends(&self, context: Context, transfer: &Transfer) -> usize {
-        let (Context { now, view }, statement) = (context, &transfer.batch.jobs[0].statement);
-        let margin_rounds =
-            FALLBACK_ROUNDS.max(view.config().parameters.response_window_rounds / 2);
-        if statement.extent_index.is_none()
-            || now >= self.get_time_before(context, transfer, margin_rounds)
-        {
-            return usize::MAX;
-        }
-        let holders = transfer.delivery.iter_in_flight().filter(|&it| !view.is_failing(it));
-        RETRY_TARGET_COUNT.saturating_sub(holders.count())
-    }
-
     pub(super) fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
         self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
     }
@@ -212,7 +196,7 @@ impl Sender {
         for &validator in context.view.get_stake_order(self.route.salt.wrapping_add(id as u32)) {
             let report = self.fallback.validators.get(&validator).and_then(|it| it.report);
             if report.is_some_and(|report| needs_copy(context, transfer, validator, report)) {
-                self.send_batch(context, id, transfer, &[validator]);
+                self.send_batch(context, id, transfer, (&[validator], SendLimit::None));
             }
         }
     }
@@ -263,7 +247,7 @@ impl Sender {
         });
         for id in Vec::from_iter(near.map(|(&id, _)| id)) {
             self.update_transfer(context, id, |sender, transfer| {
-                sender.send_batch(context, id, transfer, &[source]);
+                sender.send_batch(context, id, transfer, (&[source], SendLimit::None));
             });
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::api::{ItemResult, Rejection};
 
 use super::copies::RETRY_TARGET_COUNT;
-use super::{BatchId, Deadline, Sender, Step, Transfer};
+use super::{BatchId, Deadline, SendLimit, Sender, Step, Transfer};
 use crate::policy::{Attempt, Context, Targets};
 
 /// The least backoff while the network is not ready. Queued batches take turns, so their own backoffs grow slowly.
@@ -144,6 +144,6 @@ impl Sender {
     ) {
         let order = self.route.iter_by_stake(context.view, id);
         let targets = transfer.delivery.select_targets(context.view, order, limit, result);
-        self.send_batch(context, id, transfer, &targets);
+        self.send_batch(context, id, transfer, (&targets, SendLimit::CopyBudget));
     }
 }

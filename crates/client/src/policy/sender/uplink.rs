@@ -1,24 +1,59 @@
-//! Limits the bytes that a session has in flight to all validators together.
+//! Limits the bytes that a session has in flight to all validators together, copies included.
 //!
-//! A validator's window says nothing about the client's own link. Without this limit, a slow link
-//! would delay every request beyond its timeout, and each would then be sent three more times.
+//! A validator's window says nothing about the client's own link, and the queue of a slow link looks
+//! like slow validators. So first sends take what the link delivers in a second, and copies as much
+//! again. A faulty validator never answers, so time frees the room of a copy, but only at a fraction of
+//! the link's rate. Copies therefore cannot fill the link, and nobody can stop them.
+//!
+//! Proofs take no room from responses, while responses take room from proofs.
 
 use std::time::Duration;
 
-use crate::policy::Attempt;
 use crate::policy::view::MIN_TIMEOUT;
+use crate::policy::{Attempt, Batch};
 
 /// The limit is what the link delivers in this time.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
-const INITIAL_LIMIT_BYTES: usize = 512 << 10;
+/// A link of 96 kbit/s needs 5.5 s for it. A fast link multiplies it with each round trip.
+const INITIAL_LIMIT_BYTES: usize = 64 << 10;
 const MIN_LIMIT_BYTES: usize = 32 << 10;
 const MAX_LIMIT_BYTES: usize = 64 << 20;
+/// Time frees the whole room of the copies in this long, so they take an eighth of a full link.
+const COPY_DRAIN_TIME: Duration = Duration::from_secs(8);
+
+/// Bytes that count against a limit.
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
+    total_bytes: usize,
+    response_bytes: usize,
+}
+
+impl Usage {
+    /// Returns the bytes with which `batch` competes.
+    fn count_competing(self, batch: &Batch) -> usize {
+        if batch.is_response() { self.response_bytes } else { self.total_bytes }
+    }
+
+    fn add_batch(&mut self, batch: &Batch) {
+        self.total_bytes += batch.byte_count;
+        self.response_bytes += if batch.is_response() { batch.byte_count } else { 0 };
+    }
+
+    fn remove_batch(&mut self, batch: &Batch) {
+        let response_bytes = if batch.is_response() { batch.byte_count } else { 0 };
+        self.total_bytes = self.total_bytes.saturating_sub(batch.byte_count);
+        self.response_bytes = self.response_bytes.saturating_sub(response_bytes);
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Uplink {
     limit_bytes: usize,
     /// Each batch counts once, from its send until its answer or the end of its backoff.
-    pub flight_bytes: usize,
+    flight: Usage,
+    /// The copies at `copied_at`. Those of the fallback do not count.
+    copies: Usage,
+    copied_at: Duration,
     /// When a batch last left the queue, or the latest end of a backoff.
     active_until: Duration,
     receipted_at: Duration,
@@ -30,7 +65,9 @@ impl Default for Uplink {
     fn default() -> Self {
         Self {
             limit_bytes: INITIAL_LIMIT_BYTES,
-            flight_bytes: 0,
+            flight: Usage::default(),
+            copies: Usage::default(),
+            copied_at: Duration::ZERO,
             active_until: Duration::ZERO,
             receipted_at: Duration::ZERO,
             receipted_send_time: Duration::ZERO,
@@ -41,10 +78,53 @@ impl Default for Uplink {
 impl Uplink {
     /// A limit that refusals have lowered admits one more batch per timeout. Only a receipt raises it
     /// again, and the batch in flight may be at a validator that never answers.
-    pub fn has_room(&self, now: Duration) -> bool {
-        let is_probe_due =
-            self.flight_bytes < MIN_LIMIT_BYTES && now >= self.active_until + MIN_TIMEOUT;
-        self.flight_bytes < self.limit_bytes || is_probe_due
+    pub fn has_room(&self, now: Duration, batch: &Batch) -> bool {
+        let flight_bytes = self.flight.count_competing(batch);
+        let is_probe_due = flight_bytes < MIN_LIMIT_BYTES && now >= self.active_until + MIN_TIMEOUT;
+        flight_bytes < self.limit_bytes || is_probe_due
+    }
+
+    #[cfg(test)]
+    pub fn set_limit(&mut self, limit_bytes: usize) {
+        self.limit_bytes = limit_bytes;
+    }
+
+    pub fn count_flight_bytes(&self) -> usize {
+        self.flight.total_bytes
+    }
+
+    pub fn set_in_flight(&mut self, batch: &Batch, is_in_flight: bool) {
+        if is_in_flight { self.flight.add_batch(batch) } else { self.flight.remove_batch(batch) }
+    }
+
+    /// Returns what the link delivers in [`MAX_QUEUE_TIME`], whatever validators have refused.
+    fn get_link_bytes(&self) -> usize {
+        self.limit_bytes.max(MIN_LIMIT_BYTES)
+    }
+
+    fn get_copies(&self, now: Duration) -> Usage {
+        let fraction = now.saturating_sub(self.copied_at).div_duration_f64(COPY_DRAIN_TIME);
+        let drained_bytes = (fraction * self.get_link_bytes() as f64) as usize;
+        Usage {
+            total_bytes: self.copies.total_bytes.saturating_sub(drained_bytes),
+            response_bytes: self.copies.response_bytes.saturating_sub(drained_bytes),
+        }
+    }
+
+    pub fn has_copy_room(&self, now: Duration, batch: &Batch) -> bool {
+        self.get_copies(now).count_competing(batch) < self.get_link_bytes()
+    }
+
+    pub fn record_copy(&mut self, now: Duration, batch: &Batch) {
+        (self.copies, self.copied_at) = (self.get_copies(now), now);
+        self.copies.add_batch(batch);
+    }
+
+    /// Frees the room of a copy whose answer, after `latency`, shows that the link had no queue.
+    pub fn record_copy_answer(&mut self, batch: &Batch, latency: Duration) {
+        if latency < MAX_QUEUE_TIME / 2 {
+            self.copies.remove_batch(batch);
+        }
     }
 
     /// Records that a batch leaves the queue, or ends its backoff, at `time`.
@@ -54,13 +134,12 @@ impl Uplink {
 
     /// Returns how long the bytes in flight may delay a new request.
     pub fn get_queue_time(&self) -> Duration {
-        let limit_bytes = self.limit_bytes.max(MIN_LIMIT_BYTES);
-        2 * MAX_QUEUE_TIME.mul_f64(self.flight_bytes as f64 / limit_bytes as f64)
+        2 * MAX_QUEUE_TIME.mul_f64(self.flight.total_bytes as f64 / self.get_link_bytes() as f64)
     }
 
     /// Records that the network refuses evidence. Repeated refusals leave room for one batch.
     pub fn record_refusal(&mut self) {
-        self.limit_bytes = self.limit_bytes.min(self.flight_bytes).div_ceil(2).max(1);
+        self.limit_bytes = self.limit_bytes.min(self.flight.total_bytes).div_ceil(2).max(1);
     }
 
     /// Returns the time of the last receipt, unless a request that was sent after `sent_at` has one.
@@ -87,11 +166,11 @@ impl Uplink {
 
 #[test]
 fn limit_after_refusals_admits_one_more_batch_per_timeout() {
-    let mut uplink = Uplink::default();
+    let (mut uplink, batch) = (Uplink::default(), &*crate::policy::tests::build_proof_batch());
     uplink.record_refusal();
-    uplink.flight_bytes = 100;
-    assert!(!uplink.has_room(MIN_TIMEOUT / 2));
-    assert!(uplink.has_room(MIN_TIMEOUT));
-    uplink.flight_bytes = MIN_LIMIT_BYTES;
-    assert!(!uplink.has_room(MIN_TIMEOUT));
+    uplink.flight.total_bytes = 100;
+    assert!(!uplink.has_room(MIN_TIMEOUT / 2, batch));
+    assert!(uplink.has_room(MIN_TIMEOUT, batch));
+    uplink.flight.total_bytes = MIN_LIMIT_BYTES;
+    assert!(!uplink.has_room(MIN_TIMEOUT, batch));
 }

@@ -42,7 +42,7 @@ fn certified_response_goes_before_proofs_whose_deadline_keeps_moving() {
         script.status.open_challenges =
             vec![OpenChallenge { earliest_deadline_round, ..build_terms(0, 0) }];
         script.serve_status(&checkpoint);
-        script.take_attempts();
+        assert_eq!(script.attempts.len(), usize::from(is_response_first));
         in_flight.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
         let first = script.attempts[0].batch.jobs[0].statement.obligation;
         assert_eq!(matches!(first, Obligation::Response { .. }), is_response_first);

@@ -48,6 +48,19 @@ pub fn build_batch(job: Job) -> Arc<Batch> {
     Batch::new(Submission { body, signature: Signature([0; 64]) }, [job].into())
 }
 
+pub fn build_proof_batch() -> Arc<Batch> {
+    let slot = SlotId(0);
+    let statement = Statement {
+        obligation: Obligation::Proof { slot, period: 0 },
+        seed: Digest::default(),
+        content: TestnetSeed(0).derive_slot_content(slot),
+        scheme: ProofScheme::Token,
+        shared_slot: None,
+        extent_index: None,
+    };
+    build_batch(Job { slot, statement, version: 0 })
+}
+
 /// Returns a plain receipt's answer, with a certified receipt for the `round` and `due_round` in
 /// `rounds`. The host verifies signatures and paths, so it has none.
 pub fn build_receipt_answer(batch: &Batch, rounds: Option<(Round, Round)>) -> Answer {

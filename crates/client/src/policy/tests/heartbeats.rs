@@ -116,7 +116,7 @@ fn every_validator_gets_heartbeats_with_one_open_request() {
     let context = Context { now: script.now, view: &script.view };
     assert_eq!(schedule.start_round(context, 0), []);
     assert_eq!(schedule.start_round(context, 1).len(), VALIDATOR_COUNT);
-    assert_eq!(schedule.due_at(), script.now + TIMEOUT / 4);
+    assert_eq!(schedule.due_at(), script.now + TIMEOUT / 2);
     schedule.handle_answer(ValidatorId(3));
     assert_eq!(schedule.start_round(context, 1), [ValidatorId(3)]);
 }

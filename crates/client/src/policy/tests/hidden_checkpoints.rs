@@ -323,3 +323,16 @@ fn halt_costs_at_most_four_requests_a_second_and_none_afterwards() {
         assert!(model.request_count <= 30, "{} requests afterwards", model.request_count);
     }
 }
+
+/// A third of the committee in 30 s is 1.1 requests a second, which jitter raises by a seventh.
+#[test]
+fn long_halt_costs_the_walk_and_a_few_status_queries() {
+    for mut model in iter_models() {
+        model.run_rounds(300);
+        model.is_halted = true;
+        model.run_rounds(600);
+        model.request_count = 0;
+        model.run_rounds(3000);
+        assert!(model.request_count <= 300 * 8 / 5, "{} requests", model.request_count);
+    }
+}

@@ -36,6 +36,7 @@ fn small_sessions_spread_over_the_nearby_validators_and_each_keeps_its_choice() 
 #[test]
 fn burst_fills_the_nearby_windows_then_the_others_and_then_waits() {
     let mut script = Script::new(0, 200);
+    script.session.assume_fast_uplink();
     assert_eq!(collect_validators(&script.request_proofs(0..20)), NEARBY.into());
     let attempts = script.request_proofs(20..200);
     // Eight submissions of 4,000 bytes fit in each window.
@@ -166,6 +167,7 @@ fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
 #[test]
 fn counted_evidence_that_lacks_a_receipt_is_sent_last() {
     let mut script = Script::new(0, 40);
+    script.session.assume_fast_uplink();
     let mut attempts = script.request_proofs(0..40);
     let get_slot = |attempt: &Attempt| attempt.batch.jobs[0].slot;
     // Failing validators get one submission at a time, so most retries stay queued.
