@@ -94,6 +94,8 @@ impl Shared {
         // The first head can be that of a halted chain.
         if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
             self.network_time.record_advance(clock.head.commit_time_ms);
+        } else if clock.doubted_at > previous.doubted_at {
+            self.network_time.remove_sample();
         }
         if clock.head.generation > previous.head.generation {
             self.verdict_chunks.lock().clear();

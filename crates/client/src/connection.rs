@@ -125,6 +125,10 @@ impl ConnectionPool {
         self.signals.received_bytes.load(Relaxed)
     }
 
+    pub fn has_connection(&self) -> bool {
+        self.state.lock().connections.iter().any(|connection| connection.is_usable())
+    }
+
     /// Returns whether the validator has refused the last TLS handshake.
     pub fn is_busy(&self) -> bool {
         self.signals.is_busy.load(Relaxed)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
-use proofledger_types::api::{ChallengeInfo, ErrorBody};
+use proofledger_types::api::{BINARY_EVENTS_CONTENT_TYPE, ChallengeInfo, ErrorBody, OpeningEvent};
 use proofledger_types::{ProviderId, Slash};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
@@ -84,6 +84,7 @@ pub struct EventStream<T> {
     client: Client,
     /// Ends with `?` or `&`.
     path_prefix: String,
+    accept: &'static str,
     cursor: u64,
     parse_event: EventParser<T>,
     get_identifier: fn(&T) -> u64,
@@ -125,10 +126,13 @@ impl Client {
         let path_prefix = format!("/v1/openings/stream?providers={}&", join_providers(providers));
         let (chain, mut verifier) = (self.shared.chain.clone(), OpeningVerifier::default());
         let parse = move |data: &str, byte_count| {
-            verifier.verify_event(chain.latest_epoch(), parse_json(data)?, byte_count)
+            let event = OpeningEvent::from_data(data).map_err(|error| error.to_string())?;
+            verifier.verify_event(chain.latest_epoch(), event, byte_count)
         };
         let get_sequence = |streamed: &StreamedOpening| streamed.opening.get_sequence();
-        EventStream::new(self, path_prefix, cursor, Box::new(parse), get_sequence, false)
+        let stream =
+            EventStream::new(self, path_prefix, cursor, Box::new(parse), get_sequence, false);
+        EventStream { accept: BINARY_EVENTS_CONTENT_TYPE, ..stream }
     }
 
     /// Streams every slash from `sequence` number `cursor`, without gaps or repetitions.
@@ -159,6 +163,7 @@ impl<T> EventStream<T> {
         Self {
             client,
             path_prefix,
+            accept: "text/event-stream",
             cursor,
             parse_event,
             get_identifier,
@@ -233,6 +238,7 @@ impl<T> EventStream<T> {
 
     async fn open_connection(&mut self) -> Result<Connection, ClientError> {
         let path = &format!("{}cursor={}", self.path_prefix, self.cursor);
+        let accept = self.accept;
         let deadline = Instant::now() + self.client.shared.config.retry_timeout;
         loop {
             sleep_until(self.reconnect_at).await;
@@ -242,7 +248,7 @@ impl<T> EventStream<T> {
             let result = self.client.fetch_from_any(|endpoint| async move {
                 // A stream ends only when its client leaves the validator.
                 let endpoint = endpoint.for_single_request();
-                let response = endpoint.open_response(path, "text/event-stream", None);
+                let response = endpoint.open_response(path, accept, None);
                 let chunks = endpoint.apply_timeout(response).await?.into_data_stream();
                 let (validator, downloads) = (endpoint.validator, endpoint.downloads.clone());
                 let chunks =

@@ -43,6 +43,12 @@ impl NetworkTime {
         *self.advanced_at.lock() = Some(Instant::now());
     }
 
+    /// Records that the head has advanced while the commit time stood still. It never decreases, so it is
+    /// then ahead of the validators' clocks, by a step that they have since undone.
+    pub fn remove_sample(&self) {
+        *self.sample.lock() = None;
+    }
+
     pub fn estimate_time(&self) -> Option<SystemTime> {
         self.sample.lock().map(|(time, sampled_at)| time + sampled_at.elapsed())
     }

@@ -133,6 +133,22 @@ impl Shared {
         }
     }
 
+    /// Runs a small `request` to `validator`, and records its latency unless it has to dial.
+    pub async fn measure_request<T>(
+        &self,
+        validator: ValidatorId,
+        request: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let is_connected = self.get_link(validator).endpoint.pool.has_connection();
+        let sent_at = self.get_time();
+        let answer = request.await?;
+        if is_connected {
+            let now = self.get_time();
+            self.view.load().record_query_latency(now, validator, now - sent_at);
+        }
+        Ok(answer)
+    }
+
     pub fn record_ping(&self, validator: ValidatorId, sent_at: Duration) {
         let round_trip_time = self.get_time() - sent_at;
         self.update_view(|view| view.record_ping(validator, round_trip_time));

@@ -5,6 +5,7 @@ mod backoff;
 mod batch;
 mod chain_clock;
 mod clock_sync;
+mod common_delay;
 mod delivery;
 mod download_rates;
 mod event;

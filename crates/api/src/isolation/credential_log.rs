@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use proofledger_types::api::{Account, Credential};
+use proofledger_types::api::{Account, CREDENTIAL_LIFETIME, Credential};
 
 use super::client::ClientId;
 use super::usage::ConnectionId;
@@ -25,6 +25,13 @@ impl CredentialScope {
     }
 }
 
+/// Returns whether `credential` is no later than one of `recorded_time`. If no clock could accept both,
+/// the recorded one dates from a step of this validator's clock, and must not lock its account out.
+fn is_outdated(credential: &Credential, recorded_time: u64) -> bool {
+    let lead_seconds = recorded_time.checked_sub(credential.unix_time_seconds);
+    lead_seconds.is_some_and(|seconds| seconds <= 2 * CREDENTIAL_LIFETIME.as_secs())
+}
+
 /// Has at most two entries per registered account, because only valid credentials are recorded.
 #[derive(Default)]
 pub struct CredentialLog {
@@ -37,7 +44,7 @@ impl CredentialLog {
     /// Returns the scope of the account, unless `credential` is later than all that were recorded.
     pub fn find_scope(&self, credential: &Credential) -> Option<CredentialScope> {
         let &(time, scope) = self.latest.get(&credential.account)?;
-        (credential.unix_time_seconds <= time).then_some(scope)
+        is_outdated(credential, time).then_some(scope)
     }
 
     /// Records a valid `credential`. Returns whether it is the latest, and so has set `scope`.
@@ -58,8 +65,25 @@ impl CredentialLog {
     /// Records a valid handshake `credential`. Returns whether it is later than all earlier ones.
     pub fn record_handshake(&mut self, credential: &Credential) -> bool {
         let time = self.latest_handshake_times.entry(credential.account).or_default();
-        let is_latest = credential.unix_time_seconds > *time;
-        *time = credential.unix_time_seconds.max(*time);
+        let is_latest = !is_outdated(credential, *time);
+        if is_latest {
+            *time = credential.unix_time_seconds;
+        }
         is_latest
     }
+}
+
+#[test]
+fn credential_from_a_clock_step_outdates_no_later_one() {
+    use proofledger_types::{ProviderId, Signature};
+
+    let (mut log, account) = (CredentialLog::default(), Account::Provider(ProviderId(0)));
+    let is_latest = [90_000, 90_000, 89_000, 3600, 3600, 3601].map(|unix_time_seconds| {
+        log.record_handshake(&Credential {
+            account,
+            unix_time_seconds,
+            signature: Signature([0; 64]),
+        })
+    });
+    assert_eq!(is_latest, [true, false, false, true, false, true]);
 }

@@ -13,7 +13,7 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proofledger_types::Slash;
-use proofledger_types::api::{ChallengeInfo, OpeningEvent};
+use proofledger_types::api::{BINARY_EVENTS_CONTENT_TYPE, ChallengeInfo, OpeningEvent};
 use proofledger_validator::CertifiedView;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -90,7 +90,8 @@ async fn stream_openings(
     state.check_caught_up()?;
     let cursor = choose_cursor(&headers, query.cursor)?;
     let challenges = ChallengeSource::new(&state, &connection, query.providers)?;
-    let source = OpeningSource { challenges, sent_batch: None, awaited_sequence: None };
+    let is_binary = headers.get(header::ACCEPT).is_some_and(|it| it == BINARY_EVENTS_CONTENT_TYPE);
+    let source = OpeningSource { challenges, is_binary, sent_batch: None, awaited_sequence: None };
     start_stream(&connection, source, state, cursor).await
 }
 
@@ -134,6 +135,9 @@ trait EventSource: Send + Sync + 'static {
     type Event: Serialize;
 
     fn get_id(event: &Self::Event) -> u64;
+    fn write_data(&self, chunk: &mut Vec<u8>, event: &Self::Event) {
+        write_json(chunk, event);
+    }
     /// Returns the first [`MAX_EVENTS_PER_CHUNK`] events from `cursor` on.
     fn read_events(
         &mut self,
@@ -187,6 +191,7 @@ impl EventSource for ChallengeSource {
 /// Holds each opening back until the client can verify it: by its endorsements, or else by a status.
 struct OpeningSource {
     challenges: ChallengeSource,
+    is_binary: bool,
     /// The `first_sequence` of the batch whose endorsements were sent last.
     sent_batch: Option<u64>,
     /// The opening at which the last read stopped.
@@ -202,6 +207,13 @@ impl EventSource for OpeningSource {
 
     fn get_id(event: &OpeningEvent) -> u64 {
         event.opening.get_sequence()
+    }
+
+    fn write_data(&self, chunk: &mut Vec<u8>, event: &OpeningEvent) {
+        match self.is_binary {
+            true => chunk.extend_from_slice(event.to_binary_data().as_bytes()),
+            false => write_json(chunk, event),
+        }
     }
 
     async fn read_events(&mut self, cursor: u64) -> ApiResult<Vec<OpeningEvent>> {
@@ -278,7 +290,9 @@ impl<Source: EventSource> EventReader<Source> {
         let mut chunk = Vec::with_capacity(events.len() * 400);
         for event in &events {
             let id = Source::get_id(event);
-            write_event(&mut chunk, format_args!("id: {id}"), event);
+            write_event(&mut chunk, format_args!("id: {id}"), |chunk| {
+                self.source.write_data(chunk, event)
+            });
             self.cursor = id + 1;
         }
         Ok(chunk)
@@ -329,7 +343,9 @@ async fn start_stream(
     let later_chunks = later_chunks.map(|result| {
         result.unwrap_or_else(|error| {
             let mut chunk = Vec::new();
-            write_event(&mut chunk, format_args!("event: error"), &error.into_body());
+            write_event(&mut chunk, format_args!("event: error"), |chunk| {
+                write_json(chunk, &error.into_body())
+            });
             chunk.into()
         })
     });
@@ -351,8 +367,16 @@ fn reserve_chunk(chunk: Vec<u8>) -> ApiResult<Bytes> {
     Ok(attach_guard(chunk, reservation))
 }
 
-fn write_event(chunk: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl Serialize) {
+fn write_event(
+    chunk: &mut Vec<u8>,
+    first_line: std::fmt::Arguments,
+    write_data: impl FnOnce(&mut Vec<u8>),
+) {
     write!(chunk, "{first_line}\ndata: ").expect("a Vec accepts every write");
-    serde_json::to_writer(&mut *chunk, data).expect("every key of an event is a string");
+    write_data(chunk);
     chunk.extend_from_slice(b"\n\n");
+}
+
+fn write_json(chunk: &mut Vec<u8>, data: &impl Serialize) {
+    serde_json::to_writer(chunk, data).expect("every key of an event is a string");
 }

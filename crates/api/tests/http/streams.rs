@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use proofledger_types::api::{ChallengeInfo, OpeningEvent};
+use proofledger_types::api::{BINARY_EVENTS_CONTENT_TYPE, ChallengeInfo, OpeningEvent};
 use proofledger_types::{Round, Slash, SlotId};
 
 use crate::connection::{EventReader, build_request};
@@ -68,6 +68,25 @@ async fn the_opening_stream_proves_each_opening_and_sends_each_batch_once() {
             assert!(batch.unwrap().contains_opening(&opening, &path.unwrap()));
         }
     }
+}
+
+#[tokio::test]
+async fn binary_opening_events_equal_the_json_ones_in_half_the_bytes() {
+    let mut node = TestNode::start("").await;
+    node.commit_seeded_challenges([0]);
+    let mut events = Vec::new();
+    for accept in ["text/event-stream", BINARY_EVENTS_CONTENT_TYPE] {
+        let request =
+            build_request("GET", "/v1/openings/stream?providers=0").header("accept", accept);
+        let mut stream = node.connect().await.send_request(request, ()).await.into_events();
+        assert_eq!(stream.read_message().await.unwrap(), ":");
+        let message = stream.read_message().await.unwrap();
+        let data = message.split_once("\ndata:").unwrap().1;
+        events.push((OpeningEvent::from_data(data).unwrap(), data.len()));
+    }
+    assert!(events[0].0.endorsed.is_some());
+    assert_eq!(events[0].0, events[1].0);
+    assert!(2 * events[1].1 < events[0].1, "{} and {} bytes", events[0].1, events[1].1);
 }
 
 #[tokio::test]

@@ -102,8 +102,7 @@ impl Route {
     /// Returns the validator that streams the challenges, and when to call again. No status exposes
     /// a hidden challenge while certificates are stalled, so the source then rotates.
     pub fn select_stream_source(&self, Context { now, view }: Context) -> (ValidatorId, Duration) {
-        let window = view.timing.get_min_duration(view.config().parameters.response_window_rounds);
-        let stall_at = view.clock.head_date + (window / 2).max(4 * view.timing.checkpoint_interval);
+        let stall_at = view.get_stall_time();
         let Some(elapsed) = view.get_input_time(now).checked_sub(stall_at) else {
             return (self.get_preferred(view), stall_at);
         };

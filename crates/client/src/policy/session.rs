@@ -8,6 +8,7 @@ mod heartbeats;
 mod pending;
 mod proofs;
 mod spreading;
+mod stream_budget;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use proofledger_types::{
 use self::admission::Admission;
 use self::pending::{Pending, PendingMap, Stage};
 use self::spreading::ProofSchedule;
+use self::stream_budget::StreamBudget;
 use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
 use super::{
@@ -147,6 +149,7 @@ pub struct Session {
     owed_failure_count: u32,
     /// The validator that streams the challenges, and since when.
     subscription: Option<(ValidatorId, Duration)>,
+    stream_budget: StreamBudget,
     jobs: Vec<Job>,
 }
 
@@ -182,6 +185,7 @@ impl Session {
             verdict_fetch_at: Duration::ZERO,
             owed_failure_count: 0,
             subscription: None,
+            stream_budget: StreamBudget::default(),
             jobs: Vec::new(),
         }
     }
@@ -280,6 +284,7 @@ impl Session {
     /// Answers an endorsed opening at once. Any other only brings the next status forward.
     pub fn handle_streamed_opening(&mut self, context: Context, streamed: &StreamedOpening) {
         let Some(certified) = &self.certified else { return };
+        self.stream_budget.has_event = true;
         let SeededOpening { provider, content, terms } = streamed.opening;
         let is_after_status = streamed.opening.get_sequence() >= certified.opening_count;
         let is_endorsed = streamed.endorsed_generation == Some(certified.position.generation);
@@ -379,14 +384,8 @@ impl Session {
         let mut timeout_at = now + view.timing.query_interval;
         if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
             timeout_at = self.open_period(context).min(self.poll_status(context));
-            let (source, rotation_at) = self.sender.route.select_stream_source(context);
-            // A stream would delay the list of owed slots on a slow link.
-            let can_start = self.has_owed_slots() && !self.is_stream_paused();
-            if !self.is_subscribed(source) && (self.subscription.is_some() || can_start) {
-                self.subscription = Some((source, now));
-                self.push_action(Action::Subscribe(source));
-            }
-            timeout_at = timeout_at.min(rotation_at).min(self.sender.send_queued(context));
+            timeout_at = timeout_at.min(self.update_subscription(context));
+            timeout_at = timeout_at.min(self.sender.send_queued(context));
         }
         if !self.jobs.is_empty() {
             let jobs = std::mem::take(&mut self.jobs);
@@ -396,6 +395,30 @@ impl Session {
         let can_admit = self.can_admit_backlog(context) || self.can_admit_queued();
         let timeout_at = if can_admit { now } else { timeout_at.min(scan_at) };
         (std::mem::take(&mut self.sender.actions), timeout_at)
+    }
+
+    /// Opens, moves or closes the stream. Returns when to call again.
+    fn update_subscription(&mut self, context: Context) -> Duration {
+        let Context { now, view } = context;
+        let (source, rotation_at) = self.sender.route.select_stream_source(context);
+        // A stream would delay the list of owed slots on a slow link.
+        let can_start = self.has_owed_slots() && !self.is_stream_paused();
+        if self.is_subscribed(source) || self.subscription.is_none() && !can_start {
+            return rotation_at;
+        }
+        // Without new certificates, only a stream shows challenges.
+        if view.get_input_time(now) < view.get_stall_time() {
+            if self.subscription.take().is_some() {
+                self.stream_budget.record_change(context);
+            }
+            let opening_at = self.stream_budget.get_opening_time(context);
+            if now < opening_at {
+                return opening_at.min(rotation_at);
+            }
+        }
+        (self.subscription, self.stream_budget.has_event) = (Some((source, now)), false);
+        self.push_action(Action::Subscribe(source));
+        rotation_at
     }
 
     /// Drops the status, all evidence and all receipts once the client has learned of a restart. Whatever

@@ -22,6 +22,8 @@ use super::{Context, NetworkView, Route, Targets};
 const QUERY_PAUSE: Duration = Duration::from_micros(20);
 /// Between regular checks, the statuses of a session take at most this much of its link.
 const MAX_BYTES_PER_SECOND: f64 = 65_536.0;
+/// They also follow the last status by this multiple of the validators' common delay.
+const COMMON_DELAY_FACTOR: u32 = 8;
 /// About the encoded size of an `OpenChallenge`.
 const CHALLENGE_BYTES: usize = 100;
 /// The queries of a check that follow each other without a backoff.
@@ -52,7 +54,8 @@ pub(super) struct StatusPoller {
     query_count: u32,
     /// The validators whose large answer was cancelled in the running check.
     cancelled: Vec<ValidatorId>,
-    /// Only the regular check can start before this time, because the last status was large.
+    /// Only the regular check can start before this time, because the last status was large or the
+    /// network is slow.
     throttled_until: Duration,
     asked_at: Duration,
     /// The end of the pause that the last query has incurred.
@@ -175,7 +178,8 @@ impl StatusPoller {
     pub fn record_size(&mut self, context: Context, status: &ProviderStatus) {
         let byte_count = status.proved.0.len() + CHALLENGE_BYTES * status.open_challenges.len();
         let pause = Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND);
-        self.throttled_until = context.now + pause;
+        self.throttled_until =
+            context.now + pause.max(context.view.get_common_delay() * COMMON_DELAY_FACTOR);
     }
 
     fn get_refresh_time(&self, context: Context, route: &Route) -> Option<Duration> {

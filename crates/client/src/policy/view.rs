@@ -15,6 +15,7 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use super::chain_clock::{ChainClock, CheckpointPosition};
+use super::common_delay::CommonDelay;
 use super::route::NEARBY_MARGIN;
 use super::slow_validators::SlowValidators;
 use super::{Attempt, Backoff, DownloadRates, Timing};
@@ -59,6 +60,7 @@ impl WindowedMinimum {
 struct Latencies {
     certified_receipt: WindowedMinimum,
     commit: WindowedMinimum,
+    common_delay: CommonDelay,
 }
 
 #[derive(Clone)]
@@ -195,6 +197,12 @@ impl NetworkView {
         self.last_status_at > self.clock.head_date + self.timing.max_lag
     }
 
+    /// Returns from when certificates count as stalled, unless a newer one arrives.
+    pub(super) fn get_stall_time(&self) -> Duration {
+        let window = self.timing.get_min_duration(self.config().parameters.response_window_rounds);
+        self.clock.head_date + (window / 2).max(4 * self.timing.checkpoint_interval)
+    }
+
     /// Returns whether a later checkpoint may be hidden. The client then walks through the committee.
     pub(super) fn is_head_overdue(&self) -> bool {
         self.last_status_at > self.clock.get_current_time(self.clock.head) + self.timing.max_lag
@@ -239,8 +247,19 @@ impl NetworkView {
 
     /// Records the time to a certified receipt, or else to a result that needs no more than a commit.
     pub fn record_latency(&self, now: Duration, latency: Duration, is_certified: bool) {
-        let Latencies { certified_receipt, commit } = &mut *self.latencies.lock();
+        let Latencies { certified_receipt, commit, .. } = &mut *self.latencies.lock();
         if is_certified { certified_receipt } else { commit }.record_sample(now, latency);
+    }
+
+    /// Records how long a small request took on a connection that was already open.
+    pub fn record_query_latency(&self, now: Duration, validator: ValidatorId, latency: Duration) {
+        let network = (self.committee(), &self.timing);
+        self.latencies.lock().common_delay.record_sample(now, network, validator, latency);
+    }
+
+    /// Returns the [delay](super::common_delay) that includes an honest validator's, or zero.
+    pub(super) fn get_common_delay(&self) -> Duration {
+        self.latencies.lock().common_delay.get_delay()
     }
 
     /// Returns how long a validator may take for a certified receipt, or else for a commit.
@@ -251,7 +270,8 @@ impl NetworkView {
             let expected = latency + self.clock.round_duration * COMMIT_ROUNDS;
             latency = latencies.commit.get_minimum().unwrap_or_default().max(expected);
         }
-        let timeout = latency * 3 / 2 + Duration::from_millis(50);
+        let timeout =
+            latency * 3 / 2 + Duration::from_millis(50) + latencies.common_delay.get_delay();
         timeout.min(self.timing.poll_interval).max(MIN_TIMEOUT)
     }
 

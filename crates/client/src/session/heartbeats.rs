@@ -110,7 +110,7 @@ impl Shared {
         let mut shown = Vec::new();
         for _ in 0..=2 * provider_count.div_ceil(MAX_CREDENTIALS_PER_REQUEST - 1) {
             let answer = endpoint.post_binary(HEARTBEAT_PATH, encode(request).into(), max_bytes);
-            let mut providers = match answer.await {
+            let mut providers = match self.measure_request(validator, answer).await {
                 Ok(HeartbeatResponse { unauthenticated_providers }) => unauthenticated_providers,
                 Err(error) => return tracing::debug!(%error, "a heartbeat has failed"),
             };

@@ -94,7 +94,8 @@ impl Shared {
     async fn send_load_queries(self: Arc<Self>, validator: ValidatorId, mut batch: Vec<LoadQuery>) {
         batch.sort_unstable_by_key(|query| query.0.as_ptr());
         batch.dedup_by_key(|query| query.0.as_ptr());
-        let table = match self.get_query_endpoint(validator).fetch_load_table().await {
+        let endpoint = self.get_query_endpoint(validator);
+        let table = match self.measure_request(validator, endpoint.fetch_load_table()).await {
             Ok(table) => Arc::new(table),
             Err(error) => return self.record_error(validator, &error),
         };

@@ -139,7 +139,7 @@ impl Shared {
             statistics.status_request_count += 1;
         }
         let endpoint = &self.get_query_endpoint(validator).with_priority(DialPriority::Paced);
-        let answer = endpoint.fetch_statuses(providers).await?;
+        let answer = self.measure_request(validator, endpoint.fetch_statuses(providers)).await?;
         self.accept_newest_checkpoint(endpoint, &answer.certified).await?;
         Ok(answer)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use proofledger_types::api::*;
@@ -60,4 +60,34 @@ async fn gateway_authenticates_its_sampled_providers_everywhere_and_announces_a_
     let request_count = network.list_requests(HEARTBEAT_PATH).len();
     wait_until(async || network.list_requests(HEARTBEAT_PATH).len() > request_count + 8).await;
     assert_eq!(*heartbeats.lock(), build_expected(Some(2)));
+}
+
+/// The commit time is a day ahead, and stands still once a credential has followed it.
+#[tokio::test]
+async fn credentials_return_to_the_local_clock_while_the_commit_time_stands_still() {
+    const DAY_MS: u64 = 86_400_000;
+    let read_clock_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (started_at, commit_time_ms) = (Instant::now(), Arc::new(Mutex::new(read_clock_ms())));
+    let (served_time_ms, counted) = (commit_time_ms.clone(), BTreeSet::from(list_obligations(0)));
+    let statuses = Vec::from_iter((0..PROVIDER_COUNT).map(|index| build_status(index, &counted)));
+    let (network, client) = Network::start(move |request| {
+        let round = Round(started_at.elapsed().as_millis() as u64 / 10);
+        match request.uri.path() {
+            "/v1/openings/stream" => Response::IdleStream,
+            _ => answer_with_commit_time(request, (round, *served_time_ms.lock()), &statuses),
+        }
+    })
+    .await;
+    let _session = start_idle_session(&client, 0);
+    let is_credential_ahead = || {
+        let request = network.list_requests("/v1/certified-status").pop()?;
+        let credential = Credential::from_header(request.headers[CREDENTIAL_HEADER].as_bytes())?;
+        Some(1000 * credential.unix_time_seconds > read_clock_ms() + DAY_MS / 2)
+    };
+    wait_until(async || {
+        *commit_time_ms.lock() = read_clock_ms() + DAY_MS;
+        is_credential_ahead() == Some(true)
+    })
+    .await;
+    wait_until(async || is_credential_ahead() == Some(false)).await;
 }

@@ -58,10 +58,19 @@ pub fn answer_with_statuses(
     round: Round,
     statuses: &[ProviderStatus],
 ) -> Response {
+    answer_with_commit_time(request, (round, 0), statuses)
+}
+
+pub fn answer_with_commit_time(
+    request: &Request,
+    (round, commit_time_ms): (Round, u64),
+    statuses: &[ProviderStatus],
+) -> Response {
     let tree = MerkleTree::new(statuses.iter().map(hash_leaf).collect());
     let checkpoint = Checkpoint {
         index: CheckpointIndex(round.0 + 1),
         commit_round: round,
+        commit_time_ms,
         provider_count: PROVIDER_COUNT,
         challenge_count: PROVIDER_COUNT.into(),
         provider_root: tree.root(),

@@ -1,7 +1,9 @@
 //! Providers, slots and challenges.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use borsh::BorshDeserialize;
 use macro_rules_attribute::apply;
-use proofledger_protocol::{json_type, wire_type};
+use proofledger_protocol::wire_type;
 
 use crate::compact::ExtentProof;
 use crate::{
@@ -164,7 +166,7 @@ impl ChallengeInfo {
 }
 
 /// An event of `GET /v1/openings/stream?providers=1,2&cursor=0`.
-#[apply(json_type)]
+#[apply(wire_type)]
 pub struct OpeningEvent {
     pub opening: SeededOpening,
     /// The Merkle path to the stream's latest `endorsed` batch. Without it, the validator has no
@@ -174,6 +176,28 @@ pub struct OpeningEvent {
     /// Present in the stream's first event of each batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub endorsed: Option<EndorsedBatch>,
+}
+
+/// With this `Accept`, the data of each [`OpeningEvent`] is the Base64 of its binary encoding.
+pub const BINARY_EVENTS_CONTENT_TYPE: &str = "text/event-stream; data=borsh";
+
+impl OpeningEvent {
+    /// Returns the data for [`BINARY_EVENTS_CONTENT_TYPE`], which has half the size of the JSON.
+    pub fn to_binary_data(&self) -> String {
+        BASE64_STANDARD.encode(crate::encode(self))
+    }
+
+    /// Decodes either form, because a validator of release 0.5.0 sends only JSON. It ignores what a
+    /// later release has added.
+    pub fn from_data(data: &str) -> std::io::Result<Self> {
+        match data.trim() {
+            json if json.starts_with('{') => Ok(serde_json::from_str(json)?),
+            text => {
+                let bytes = BASE64_STANDARD.decode(text).map_err(std::io::Error::other)?;
+                Self::deserialize(&mut &bytes[..])
+            }
+        }
+    }
 }
 
 /// `GET /v1/challenges/{challenge}/extent`: the counted response to an extent challenge. A client

@@ -224,7 +224,13 @@ fn known_issue_snapshot_of_small_segments_from_one_peer_is_slower_than_the_chain
 #[test]
 fn known_issue_revealed_history_pauses_the_commits_of_a_slow_bare_quorum() {
     let mut schedule = load_schedule(500_017_812);
-    expect_failure("no commit followed", || drop(run_checked(&schedule)));
+    // About one timing in eight fails, and any change of the protocol draws them again.
+    expect_failure("no commit followed", || {
+        for seed in schedule.seed..schedule.seed + 64 {
+            schedule.seed = seed;
+            run_checked(&schedule);
+        }
+    });
     schedule.capacity.cpu_bytes_per_second = None;
     run_checked(&schedule);
 }

@@ -64,7 +64,8 @@ impl Sender {
     /// The first check asks only the batch's validator, which needs no new connection.
     pub(super) fn start_check(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
-        if !self.can_resend(now, transfer) {
+        let transferred_at = transfer.sent_at + self.uplink.get_transfer_time(&transfer.batch);
+        if now < transferred_at || !self.can_resend(now, transfer) {
             // Tables and their connections would only load the link further.
             transfer.check_count = transfer.check_count.max(1);
             return self.set_step(id, transfer, Step::Sent, now + MIN_TIMEOUT);

@@ -1,8 +1,8 @@
 //! Limits the bytes that a session has in flight to all validators together, copies included.
 //!
 //! A validator's window says nothing about the client's own link, and the queue of a slow link looks
-//! like slow validators. So first sends take what the link delivers in a second, and copies as much
-//! again. A faulty validator never answers, so time frees the room of a copy, but only at a fraction of
+//! like slow validators. So first sends take what the link delivers in a second, and copies half as
+//! much. A faulty validator never answers, so time frees the room of a copy, but only at a fraction of
 //! the link's rate. Copies therefore cannot fill the link, and nobody can stop them.
 //!
 //! Proofs take no room from responses, while responses take room from proofs.
@@ -14,12 +14,17 @@ use crate::policy::{Attempt, Batch};
 
 /// The limit is what the link delivers in this time.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
-/// A link of 96 kbit/s needs 5.5 s for it. A fast link multiplies it with each round trip.
-const INITIAL_LIMIT_BYTES: usize = 64 << 10;
+/// A link of 96 kbit/s needs 11 s for it. A fast link multiplies it with each round trip.
+const INITIAL_LIMIT_BYTES: usize = 128 << 10;
 const MIN_LIMIT_BYTES: usize = 32 << 10;
 const MAX_LIMIT_BYTES: usize = 64 << 20;
-/// Time frees the whole room of the copies in this long, so they take an eighth of a full link.
+/// Time frees the link's bytes of one second in this long, so copies take an eighth of a full link.
 const COPY_DRAIN_TIME: Duration = Duration::from_secs(8);
+
+/// A batch is not copied within this multiple of its own time on the link, which it shares with others.
+const TRANSFER_TIME_FACTOR: f64 = 4.0;
+/// The timeout of every send covers the transfer of this many bytes.
+const TIMEOUT_COVERED_BYTES: usize = 8 << 10;
 
 /// Bytes that count against a limit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +54,8 @@ impl Usage {
 #[derive(Debug)]
 pub(super) struct Uplink {
     limit_bytes: usize,
+    /// What the link delivers in [`MAX_QUEUE_TIME`]. Unlike the limit, it only follows receipts.
+    measured_bytes: usize,
     /// Each batch counts once, from its send until its answer or the end of its backoff.
     flight: Usage,
     /// The copies at `copied_at`. Those of the fallback do not count.
@@ -65,6 +72,7 @@ impl Default for Uplink {
     fn default() -> Self {
         Self {
             limit_bytes: INITIAL_LIMIT_BYTES,
+            measured_bytes: MIN_LIMIT_BYTES,
             flight: Usage::default(),
             copies: Usage::default(),
             copied_at: Duration::ZERO,
@@ -86,7 +94,7 @@ impl Uplink {
 
     #[cfg(test)]
     pub fn set_limit(&mut self, limit_bytes: usize) {
-        self.limit_bytes = limit_bytes;
+        (self.limit_bytes, self.measured_bytes) = (limit_bytes, limit_bytes);
     }
 
     pub fn count_flight_bytes(&self) -> usize {
@@ -97,14 +105,14 @@ impl Uplink {
         if is_in_flight { self.flight.add_batch(batch) } else { self.flight.remove_batch(batch) }
     }
 
-    /// Returns what the link delivers in [`MAX_QUEUE_TIME`], whatever validators have refused.
+    /// Returns the limit, whatever validators have refused.
     fn get_link_bytes(&self) -> usize {
         self.limit_bytes.max(MIN_LIMIT_BYTES)
     }
 
     fn get_copies(&self, now: Duration) -> Usage {
         let fraction = now.saturating_sub(self.copied_at).div_duration_f64(COPY_DRAIN_TIME);
-        let drained_bytes = (fraction * self.get_link_bytes() as f64) as usize;
+        let drained_bytes = (fraction * self.measured_bytes as f64) as usize;
         Usage {
             total_bytes: self.copies.total_bytes.saturating_sub(drained_bytes),
             response_bytes: self.copies.response_bytes.saturating_sub(drained_bytes),
@@ -112,7 +120,14 @@ impl Uplink {
     }
 
     pub fn has_copy_room(&self, now: Duration, batch: &Batch) -> bool {
-        self.get_copies(now).count_competing(batch) < self.get_link_bytes()
+        self.get_copies(now).count_competing(batch) < self.get_link_bytes() / 2
+    }
+
+    /// Returns how long the link alone can keep a send of `batch` from its answer.
+    pub fn get_transfer_time(&self, batch: &Batch) -> Duration {
+        let byte_count = batch.byte_count.saturating_sub(TIMEOUT_COVERED_BYTES);
+        MAX_QUEUE_TIME
+            .mul_f64(TRANSFER_TIME_FACTOR * byte_count as f64 / self.measured_bytes as f64)
     }
 
     pub fn record_copy(&mut self, now: Duration, batch: &Batch) {
@@ -156,10 +171,12 @@ impl Uplink {
         let gain = MAX_QUEUE_TIME.div_duration_f64(latency).min(16.0);
         let sample =
             ((flight_bytes as f64 * gain) as usize).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
-        if gain >= 1.0 {
-            self.limit_bytes = self.limit_bytes.max(sample);
-        } else if 2 * flight_bytes >= self.limit_bytes {
-            self.limit_bytes = (7 * self.limit_bytes + sample) / 8;
+        for estimate in [&mut self.limit_bytes, &mut self.measured_bytes] {
+            if gain >= 1.0 {
+                *estimate = sample.max(*estimate);
+            } else if 2 * flight_bytes >= *estimate {
+                *estimate = (7 * *estimate + sample) / 8;
+            }
         }
     }
 }

@@ -176,3 +176,30 @@ fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
     assert_eq!(arriving.len(), 2);
     assert!(request_count <= VALIDATOR_COUNT / 3 + 2, "{request_count} requests");
 }
+
+/// Returns the requests of a session within 2 s, in which a proof and a status check get no answer.
+fn count_requests_of_slow_validators(slow_count: u16, sample_age: Duration) -> usize {
+    let mut script = Script::new(0, 1);
+    for validator in (0..slow_count).map(ValidatorId) {
+        script.view.record_query_latency(
+            script.now - sample_age,
+            validator,
+            Duration::from_secs(2),
+        );
+    }
+    script.view.record_query_latency(script.now, ValidatorId(11), Duration::ZERO);
+    script.request_proofs(0..1);
+    script
+        .update_session(|session, context| session.handle_proof_request(context, 1, &[SlotId(0)]));
+    script.advance_time(Duration::from_secs(2));
+    script.load_sources.len() + script.status_sources.len()
+}
+
+#[test]
+fn session_slows_down_only_while_more_than_a_third_of_stake_answers_slowly() {
+    let healthy_count = count_requests_of_slow_validators(0, Duration::ZERO);
+    assert!(healthy_count >= 8, "{healthy_count} requests");
+    assert_eq!(count_requests_of_slow_validators(4, Duration::ZERO), healthy_count);
+    assert_eq!(count_requests_of_slow_validators(5, Duration::ZERO), 1);
+    assert_eq!(count_requests_of_slow_validators(5, Duration::from_secs(15)), healthy_count);
+}

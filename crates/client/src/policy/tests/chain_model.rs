@@ -57,6 +57,7 @@ pub fn build_proof_batch() -> Arc<Batch> {
         scheme: ProofScheme::Token,
         shared_slot: None,
         extent_index: None,
+        omits_tuple_leaf: false,
     };
     build_batch(Job { slot, statement, version: 0 })
 }

@@ -259,3 +259,35 @@ fn stream_yields_the_link_to_a_late_status() {
     script.serve_status(&build_checkpoint(script.get_round()));
     assert_eq!(script.stream_sources, [source; 2]);
 }
+
+#[test]
+fn session_that_keeps_leaving_working_streams_closes_its_stream_for_a_time() {
+    for (has_events, expected_count) in [(true, 3), (false, 7)] {
+        let mut script = Script::new(0, 1);
+        for challenge in 0..6 {
+            let source = *script.stream_sources.last().unwrap();
+            let streamed = build_streamed_opening(OpenChallenge {
+                challenge: ChallengeId(challenge),
+                slot: SlotId(0),
+                seed: Digest([1; 32]),
+                earliest_deadline_round: FIRST_ROUND + 300,
+                opening: None,
+                timing: None,
+                extent_index: None,
+            });
+            script.update_session(|session, context| {
+                if has_events && session.is_subscribed(source) {
+                    session.handle_streamed_opening(context, &streamed);
+                }
+            });
+            script.view.set_failing(source, true);
+            script.advance_time(ROUND_INTERVAL);
+        }
+        assert_eq!(script.stream_sources.len(), expected_count);
+        for _ in 0..4 * script.view.timing.poll_interval.as_millis() / 1000 {
+            script.advance_time(10 * ROUND_INTERVAL);
+            script.serve_status(&build_checkpoint(script.get_round()));
+        }
+        assert_eq!(script.stream_sources.len(), expected_count + usize::from(has_events));
+    }
+}
