@@ -201,7 +201,7 @@ These seeds failed in the runs from 500,000,000 and, with committee changes, fro
 | 1500004655 | `memory` | The limit of one founder, with 7 members | The same |
 | 1500001076 | `liveness` | The product's. A candidate needs 10 s for each snapshot of 30 kB from the committee's only member, with 16 items a segment and latencies of up to 150 ms. 6 of 8 timings fail, and none with the default `segment_items` | Open: `snapshot-from-one-peer` |
 | 1500005189 | `liveness` | The same, for a rolled-back member of a committee of two: 20 to 30 s a snapshot, with latencies of up to 300 ms. All 8 timings fail, and none with the default `segment_items` | The same |
-| 500017812 | `liveness` | The product's. After a recovery, 13 Byzantine validators reveal histories to three honest ones that the quorum all needs. Commits resume after about 18 s, where 14.4 s are allowed. 1 of 8 timings fails. Without the CPU limit of 200 kB/s, or with the default fetch limits, all 8 take under 30% of the timeout | Open: `revealed-history` |
+| 500017812 | `liveness` | The product's. After a recovery, 13 Byzantine validators reveal histories to three honest ones that the quorum all needs. Commits resume after about 18 s, where 14.4 s are allowed. 1 of 8 timings fails. Without the CPU limit of 200 kB/s, or with the default fetch limits, all 8 take under 30% of the timeout | Open: `revealed-history`. The stored timing passed after a later change, so its test now tries 64 |
 
 The liveness causes come from changing one group of settings at a time, not from a trace of the messages.
 

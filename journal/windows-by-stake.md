@@ -17,3 +17,5 @@ All figures are computed, for 100 validators and 122 MB/s in all. The smallest o
 The floor of 0.48 MB/s is a window of two of the largest fragments, and carries 1.7 times the peak. In a committee of six, a key with 0.025% of stake has 1 MB instead of 45.
 
 **This does nothing against the 62 smallest Zipf validators**, which all have over a quarter of the mean stake. It bounds only what further keys gain. The README still lists the rest.
+
+This rule [slashed an honest provider](bugs/deadlines/small-validator-cannot-carry-a-provider.md), so the window by stake is now only the guaranteed one, and the rest is lent.

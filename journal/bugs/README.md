@@ -112,6 +112,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Three delayed proofs a second sustained a saturation](deadlines/delayed-proofs-sustain-saturation.md)
 - [A disk that slowed between two periods was slashed](deadlines/disk-slows-between-periods.md)
 - [A validator whose uplink was full moved no deadline](deadlines/full-uplink-moves-no-deadline.md)
+- [Heartbeats and the opening stream filled API uplinks that had sufficed for release 0.4.0](deadlines/heartbeats-fill-api-uplinks.md)
 - [Joiners and new disks ended the pause of an outage](deadlines/new-validators-end-a-pause.md)
 - [Wrong slashes and delays that the pause rule leaves (open)](deadlines/open-limits-of-the-pause.md)
 - [An opening published the next period's seed](deadlines/opening-publishes-next-period-seed.md)
@@ -125,6 +126,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Responses waited behind proofs on a slow uplink](deadlines/responses-wait-behind-proofs.md)
 - [Saturation ended after 10 minutes of an outage](deadlines/saturation-ends-before-the-outage.md)
 - [A served heartbeat sample hid the outage of the other](deadlines/served-sample-hides-an-outage.md)
+- [A validator with little stake could not carry a provider, on idle links](deadlines/small-validator-cannot-carry-a-provider.md)
 
 ## ledger
 
@@ -276,13 +278,16 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [One call filed two challenges after a long outage](sdk/challenge-filed-twice.md)
 - [Faulty validators could hide a challenge by chance](sdk/challenge-hidden-by-chance.md)
 - [Challenges beyond a limit were retried until the timeout](sdk/challenge-retry-storm.md)
+- [A short step of the validators' clocks invalidated every daemon's credentials](sdk/clock-step-invalidates-credentials.md)
 - [The final `Confirmed` of a response rested on one validator's terms](sdk/confirmed-on-streamed-terms.md)
+- [On a slow uplink, a daemon's own copies got it slashed](sdk/copies-fill-a-slow-uplink.md)
 - [An acceptance that counted was answered `too_late`](sdk/counted-acceptance-reported-too-late.md)
 - [A download judged its provider by single requests and files](sdk/download-progress-per-request.md)
 - [One validator dripped the list of owed slots, and the daemon proved nothing](sdk/dripped-owed-slots.md)
 - [An extent challenge gave up early on `not_ready`](sdk/extent-filing-ends-on-not-ready.md)
 - [One validator's false identifier made a cheater pass](sdk/false-challenge-identifier.md)
 - [Explanations named a false deadline round after a late close](sdk/false-deadline-round.md)
+- [A daemon's dials and connections grew with the committee in every fault](sdk/faults-multiply-dials.md)
 - [Copies of the list of owed slots kept it from arriving on a slow link](sdk/hedged-list-on-slow-downlink.md)
 - [Copies of a large certified status filled a sufficient downlink](sdk/hedged-status-on-slow-downlink.md)
 - [Invented challenges in one stream starved the true responses](sdk/invented-challenges.md)
@@ -296,6 +301,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A challenge with a final rejection was filed](sdk/rejected-challenge-filed.md)
 - [A market operation was reported as rejected, and a later period allowed it](sdk/rejected-operation-valid-in-later-period.md)
 - [Whoever read a credential could use up its owner's share](sdk/replayed-credential.md)
+- [A key rotation stopped the heartbeats, and a clean stop after it paused the market](sdk/rotation-stops-heartbeats.md)
 - [A faulty sample could confirm a late certificate](sdk/sample-confirms-late-certificate.md)
 - [A panicking evidence source, a stream of junk, and proofs ahead of responses](sdk/sdk-leads.md)
 - [`submit_proofs` had no limit, and the SDK refused a status that the API serves](sdk/sdk-limits-mismatch.md)
