@@ -91,6 +91,7 @@ impl Worker {
         if is_recorded {
             self.recorder.lock().record_filing(due);
         }
+        let called_at = Instant::now();
         let result = if is_duplicated {
             Box::pin(self.file_duplicated_challenge(customer, slot)).await
         } else {
@@ -102,7 +103,7 @@ impl Worker {
             .await
         };
         if is_recorded {
-            self.recorder.lock().record_filing_result(slot, due, result);
+            self.recorder.lock().record_filing_result(slot, (due, called_at), result);
         }
     }
 

@@ -163,10 +163,11 @@ impl Recorder {
         self.measurements.counts.offered_in_stampede += self.count_if_stampede(1);
     }
 
+    /// The SDK was called at `called_at`, which is after `due` by the generator's lag.
     pub fn record_filing_result(
         &mut self,
         slot: SlotId,
-        due: Instant,
+        (due, called_at): (Instant, Instant),
         result: Result<ChallengeId, ClientError>,
     ) {
         self.record_recovery(due, Some(Instant::now()));
@@ -182,7 +183,7 @@ impl Recorder {
             Err(
                 ClientError::Rejected(Rejection::Undecided) | ClientError::UnknownResult { .. },
             ) => {
-                let is_refused = due.elapsed() < ClientConfig::default().retry_timeout;
+                let is_refused = called_at.elapsed() < ClientConfig::default().retry_timeout;
                 self.measurements.counts.refused_challenges += u64::from(is_refused);
             }
             Err(ClientError::Rejected(_)) => self.measurements.counts.refused_challenges += 1,

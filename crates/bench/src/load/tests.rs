@@ -88,7 +88,7 @@ async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() 
     recorder.record_notification(build_opening(0, 0, 1), SlotId(0), Some(0), false, notified_at);
     for challenge in [0, 1, u64::MAX].map(ChallengeId) {
         recorder.record_filing(due);
-        recorder.record_filing_result(SlotId(0), due, Ok(challenge));
+        recorder.record_filing_result(SlotId(0), (due, due), Ok(challenge));
     }
     recorder.record_notification(build_opening(1, 1, 1), SlotId(0), Some(0), false, notified_at);
 
@@ -104,7 +104,7 @@ async fn latencies_and_records_count_each_challenge_of_an_opening() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     for (challenge, slot) in [(2, 0), (1, 1), (0, 0), (3, 0), (4, 0)] {
         recorder.record_filing(due);
-        recorder.record_filing_result(SlotId(slot), due, Ok(ChallengeId(challenge)));
+        recorder.record_filing_result(SlotId(slot), (due, due), Ok(ChallengeId(challenge)));
         if challenge == 1 {
             recorder.record_notification(build_opening(0, 3, 3), SlotId(0), Some(0), false, due);
         }
@@ -127,7 +127,7 @@ async fn refused_challenge_and_confirmed_proof_without_any_receipt_are_unanswere
     recorder.record_outcome(proof, Flags::CONFIRMED, due);
     recorder.record_filing(due);
     let refusal = ClientError::Rejected(Rejection::Overloaded);
-    recorder.record_filing_result(SlotId(0), due, Err(refusal));
+    recorder.record_filing_result(SlotId(0), (due, due), Err(refusal));
 
     let (_, measurements) = recorder.finish();
     assert_eq!(measurements.receipt_by_region[0].get_quantile_ms(0.5), INFINITE_MS);
@@ -195,10 +195,11 @@ fn arrivals_fill_the_window_with_exponential_gaps() {
 async fn challenge_with_an_unknown_result_is_refused_unless_it_has_timed_out() {
     let retry_timeout = ClientConfig::default().retry_timeout;
     for (age, expected_count) in [(Duration::ZERO, 1), (retry_timeout, 0)] {
-        let (mut recorder, due) = (create_recorder(), Instant::now() - age);
+        // The generator's own lag is no timeout of the SDK.
+        let (mut recorder, due) = (create_recorder(), Instant::now() - retry_timeout);
         recorder.record_filing(due);
         let error = ClientError::UnknownResult { cause: String::new(), instruction: String::new() };
-        recorder.record_filing_result(SlotId(0), due, Err(error));
+        recorder.record_filing_result(SlotId(0), (due, Instant::now() - age), Err(error));
         let counts = recorder.finish().1.counts;
         assert_eq!((counts.unanswered_challenges, counts.refused_challenges), (1, expected_count));
     }
