@@ -362,6 +362,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Three provider tests fail when the CPU is short (open)](testing/provider-tests-need-cpu.md)
 - [The test of incomplete bodies failed now and then](testing/racy-test-of-incomplete-bodies.md)
 - [The test of lying validators failed when period 1 ended](testing/racy-test-of-lying-validators.md)
+- [Under overload, some challenges were neither refused nor announced (partly open)](testing/refusals-counted-as-lost.md)
 - [Two simulator scenarios passed only for some chain ids](testing/scenarios-depend-on-chain-id.md)
 - [The check before deleting a file read shortened lists](testing/shortened-deletion-check.md)
 - [`bench` never reached a successor on hosts with private names](testing/successors-on-named-hosts.md)

@@ -6,4 +6,4 @@
 
 **Fix.** Both are optimizations, so the node logs a warning and continues. The API already derives its connection limit from the limit that is in effect.
 
-**Test.** `evaluation_keeps_the_normal_priority_if_the_nice_call_is_denied`. No test in the repository denies `setrlimit`.
+**Test.** `evaluation_keeps_the_normal_priority_if_the_nice_call_is_denied`. Under a seccomp filter that denies the call, a validator of release 0.5.0 aborted, and the new one ran. No test in the repository denies `setrlimit`.

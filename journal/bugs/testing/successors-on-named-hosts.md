@@ -8,4 +8,4 @@
 
 **Not changed.** A real network with private names still sets the flag itself. Deriving it from a lookup would let whoever controls a name, or one split-horizon resolver, turn the protection off.
 
-**Test.** `published_addresses_may_be_private_if_the_hosts_are_names`.
+**Test.** `published_addresses_may_be_private_if_the_hosts_are_names`. The script passes, with and without its control.
