@@ -54,4 +54,4 @@ The second exists because the barrier costs a connection to every validator and 
 - After the first handover, a command makes one more request per validator, and so one more round trip.
 - A wait asks over 1/3 of stake every 5 s and at its end. Concurrent waits share that.
 - By default, each batch of challenges goes to over 1/3 of stake instead of one validator. `bench` sets `challenge_audit_interval` to 5 s, so its figures do not include that.
-- An answer that changes with every commit can now fail instead of warn. The repeated requests are therefore sent to all validators at the same time.
+- An answer that changes with every commit can now fail instead of warn. So counts are confirmed [between two answers](bugs/commands/status-fails-on-unequal-links.md).

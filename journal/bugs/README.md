@@ -70,6 +70,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [An unquoted `1,500` was read as 1, and a total as a payment](commands/split-amount-and-total-row.md)
 - [Two operators' commands gave a row two slots, and reverted a quota](commands/stale-plan-applies.md)
 - [`market statement` aborted for the period of a migration](commands/statement-after-migration.md)
+- [`status` failed on a healthy chain if round trips differed](commands/status-fails-on-unequal-links.md)
 - [`provider status` could lack the last challenge of a slot that was no longer listed](commands/status-lags-behind-slot-list.md)
 - [A stray quote swallowed CSV rows, and `0,1,000,` deposited 1](commands/stray-quotes-and-split-numbers.md)
 - [A forged file could make `verify` show "Valid verdict"](commands/terminal-escapes.md)

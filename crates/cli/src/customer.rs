@@ -78,7 +78,7 @@ impl CustomerCommand {
 async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> {
     let connection = options.network.connect().await?;
     let fetch = async |client: Client| Ok(client.get_customer(customer).await?);
-    let account = connection.fetch_confirmed(fetch).await?;
+    let account = connection.fetch_counts(fetch).await?;
     let stale_reason = connection.stale_reason.clone();
     if options.json {
         return print_json(&StateDocument { state: &account, stale_reason });

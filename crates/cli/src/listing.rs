@@ -49,13 +49,18 @@ pub trait ListItem: Serialize {
 }
 
 /// An item that a validator serves in pages.
-pub trait PageItem: PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned {}
+pub trait PageItem:
+    Clone + PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned
+{
+}
 
-impl<T: PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned> PageItem for T {}
+impl<T: Clone + PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned> PageItem for T {}
 
 /// The header waits for the first items, even if they are none, so that a failed export does not look
 /// like an empty one.
 pub struct ListWriter {
+    /// The pages have one row per identifier.
+    is_dense: bool,
     format: ListFormat,
     output: BufWriter<Stdout>,
     has_header: bool,
@@ -71,7 +76,13 @@ impl ListFormat {
     /// Starts a list without a limit.
     pub fn start_list(self) -> ListWriter {
         let output = BufWriter::new(Stdout);
-        ListWriter { format: self, output, has_header: self.json, remaining_count: usize::MAX }
+        ListWriter {
+            is_dense: false,
+            format: self,
+            output,
+            has_header: self.json,
+            remaining_count: usize::MAX,
+        }
     }
 }
 
@@ -90,6 +101,17 @@ impl ListOptions {
         create_pager: impl Fn(&Client) -> Pager<T>,
     ) -> Result<()> {
         self.print_selected(connection, create_pager, self.cursor, |_| true).await
+    }
+
+    /// On a busy network, every commit changes some account.
+    pub async fn print_providers(&self, connection: &Connection) -> Result<()> {
+        let mut writer = ListWriter { is_dense: true, ..self.start_list(false) };
+        let next_cursor =
+            writer.write_pages(connection, Client::list_providers, self.cursor, async |rows| {
+                Ok(rows)
+            });
+        next_cursor.await?.into_iter().for_each(report_next_cursor);
+        Ok(())
     }
 
     pub async fn print_selected<T: ListItem + PageItem>(
@@ -124,7 +146,10 @@ impl ListWriter {
             let fetch_page = async |client| {
                 Ok(create_pager(&client).with_cursor(cursor).with_limit(limit).fetch_page().await?)
             };
-            let page = connection.fetch_confirmed(fetch_page).await?;
+            let page = match self.is_dense {
+                true => connection.fetch_dense_page(fetch_page).await?,
+                false => connection.fetch_confirmed(fetch_page).await?,
+            };
             empty_page_count += usize::from(page.items.is_empty());
             ensure!(
                 empty_page_count <= MAX_EMPTY_PAGES,

@@ -102,9 +102,9 @@ impl ProviderCommand {
                 list.print_selected(&network.connect().await?, list_slots, list.cursor, is_selected)
                     .await
             }),
-            Self::List { list, network } => run_async(async {
-                list.print_list(&network.connect().await?, Client::list_providers).await
-            }),
+            Self::List { list, network } => {
+                run_async(async { list.print_providers(&network.connect().await?).await })
+            }
         }
     }
 }

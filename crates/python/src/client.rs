@@ -98,14 +98,14 @@ impl Client {
         Ok(info.verdict)
     }
 
-    fn fetch_agreed<T: Serialize + Send + PartialEq>(
+    fn fetch_agreed<T: Serialize + Send>(
         &self,
         py: Python,
         fetch: impl AsyncFn(SdkClient) -> Result<T, ClientError> + Send,
     ) -> PyResult<Py<PyAny>> {
         self.run_call(py, async move || {
             let connection = self.open_connection().await?;
-            connection.fetch_agreed(async |client| Ok(fetch(client).await?)).await
+            connection.fetch_counts(async |client| Ok(fetch(client).await?)).await
         })
     }
 }

@@ -1,16 +1,20 @@
 //! Answers that no certificate proves. More than 1/3 of stake includes an honest validator, so what
 //! that much stake answers after the read barrier is true and current.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
+use proofledger_types::api::Page;
 use proofledger_types::{StakeTally, ValidatorId};
+use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::answers::Answers;
 use super::survey::{Report, compute_poll_delay};
 use super::transfers::Transfers;
 use super::{Connection, Unavailable};
@@ -20,8 +24,6 @@ const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for an answer that is printed with a warning otherwise.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// Validators reach a commit at different times, so an answer may match an earlier one of another.
-const RETAINED_ANSWER_COUNT: usize = 3;
 
 enum Agreement<T> {
     Reached(T),
@@ -44,7 +46,16 @@ impl Connection {
         is_equal: impl Fn(&T, &T) -> bool,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Result<T> {
-        let agreement = self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await;
+        self.require_agreement(|answers, validator| answers.take_equal(validator, &is_equal), fetch)
+            .await
+    }
+
+    async fn require_agreement<T>(
+        &self,
+        confirm: impl Fn(&mut Answers<T>, ValidatorId) -> Option<T>,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        let agreement = self.seek_agreement(AGREEMENT_TIMEOUT, confirm, fetch).await;
         self.check_generation()?;
         match agreement {
             Agreement::Reached(answer) => Ok(answer),
@@ -68,12 +79,49 @@ impl Connection {
         is_equal: impl Fn(&T, &T) -> bool,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Result<T> {
+        self.confirm_answer(|answers, validator| answers.take_equal(validator, &is_equal), fetch)
+            .await
+    }
+
+    /// Is [`Self::fetch_confirmed`] for a document whose counts can change with every commit. A validator
+    /// also confirms a count that lies between two of its own answers.
+    pub async fn fetch_counts<T: Serialize>(
+        &self,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        self.fetch_counts_by(|answer| json!(answer), fetch).await
+    }
+
+    pub(crate) async fn fetch_counts_by<T>(
+        &self,
+        select_fields: impl Fn(&T) -> Value,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        let fetch =
+            async |client| fetch(client).await.map(|answer| (select_fields(&answer), answer));
+        Ok(self.confirm_answer(|answers, _| answers.take_bracketed(), fetch).await?.1)
+    }
+
+    /// Is [`Self::fetch_confirmed`] for a page with one row per identifier, of which some change with every
+    /// commit. Each row is confirmed by itself.
+    pub async fn fetch_dense_page<T: Clone + PartialEq>(
+        &self,
+        fetch: impl AsyncFn(Client) -> Result<Page<T>>,
+    ) -> Result<Page<T>> {
+        self.confirm_answer(|answers, validator| answers.merge_rows(validator), fetch).await
+    }
+
+    async fn confirm_answer<T>(
+        &self,
+        confirm: impl Fn(&mut Answers<T>, ValidatorId) -> Option<T>,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
         let Some(report_warning) = self.report_warning else {
-            return self.fetch_agreed_by(is_equal, fetch).await;
+            return self.require_agreement(confirm, fetch).await;
         };
         let retry_timeout =
             if self.has_warned.load(Relaxed) { Duration::ZERO } else { CONFIRMATION_TIMEOUT };
-        match self.seek_agreement(retry_timeout, is_equal, fetch).await {
+        match self.seek_agreement(retry_timeout, confirm, fetch).await {
             Agreement::Reached(answer) => Ok(answer),
             Agreement::Failed(answer) => answer.inspect(|_| {
                 if !self.has_warned.swap(true, Relaxed) {
@@ -87,11 +135,11 @@ impl Connection {
     }
 
     /// Asks validators with just enough stake, and one more after each dissent, and after each
-    /// `HEDGE_DELAY` unless the answers are filling the link.
+    /// `HEDGE_DELAY` unless the answers are filling the link. It calls `confirm` after each answer.
     async fn seek_agreement<T>(
         &self,
         retry_timeout: Duration,
-        is_equal: impl Fn(&T, &T) -> bool,
+        confirm: impl Fn(&mut Answers<T>, ValidatorId) -> Option<T>,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Agreement<T> {
         let (committee, started_at) = (self.client.chain().latest_epoch().roster(), Instant::now());
@@ -109,7 +157,7 @@ impl Connection {
         };
         let (mut unasked, mut attempts) =
             (VecDeque::from_iter(self.validators.iter().copied()), FuturesUnordered::new());
-        let mut answers = BTreeMap::<ValidatorId, VecDeque<T>>::new();
+        let mut answers = Answers::new(committee);
         let (mut asked, mut refusers, mut starved) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
@@ -138,16 +186,10 @@ impl Connection {
             match result {
                 Ok(answer) => {
                     transfers.record_answer(validator);
-                    let supporters = answers.iter().filter_map(|(&other, earlier)| {
-                        earlier.iter().any(|earlier| is_equal(earlier, &answer)).then_some(other)
-                    });
-                    let stake = sum_stake(supporters.chain([validator]).collect());
-                    if committee.exceeds_one_third(stake) {
+                    answers.add_answer(validator, answer);
+                    if let Some(answer) = confirm(&mut answers, validator) {
                         return Agreement::Reached(answer);
                     }
-                    let retained = answers.entry(validator).or_default();
-                    retained.push_front(answer);
-                    retained.truncate(RETAINED_ANSWER_COUNT);
                 }
                 Err(error) => {
                     // A transfer that the others have starved is repeated once, after them.
@@ -176,7 +218,7 @@ impl Connection {
                 attempts.push(ask_validator(validator, Some(next_poll_at)));
             }
         }
-        let answer = self.validators.iter().find_map(|index| answers.remove(index)?.pop_front());
+        let answer = self.validators.iter().find_map(|&validator| answers.take_newest(validator));
         // Too little stake has given any refusal, so its code would be one validator's claim.
         Agreement::Failed(answer.ok_or_else(|| {
             let error = last_error.expect("each attempt has failed");

@@ -5,6 +5,7 @@
 //! The commands, the daemon and the Python package use it.
 
 mod agreement;
+mod answers;
 mod certificates;
 mod log_reader;
 mod slash_reader;
@@ -21,11 +22,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail};
 use proofledger_client::Client;
 pub use proofledger_client::iter_recoveries;
-use proofledger_types::api::{NodePhase, NodeStatus};
+use proofledger_types::api::{LedgerStatus, NodePhase, NodeStatus};
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Roster, Round, ValidatorId,
+    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Digest, Roster, Round, ValidatorId,
 };
 use rand::seq::SliceRandom;
+use serde_json::json;
 
 pub use self::certificates::check_checkpoint_index;
 pub use self::log_reader::{LogReader, ProofReader, find_replaced_entries};
@@ -188,13 +190,14 @@ impl Connection {
         }
     }
 
-    /// Returns a status whose ledger, protocol and certified checkpoint are confirmed.
+    /// Returns a status whose ledger, protocol and certified checkpoint are confirmed, except for `commit_digest`.
     pub async fn fetch_status(&self) -> Result<NodeStatus> {
-        let is_equal = |first: &NodeStatus, second: &NodeStatus| {
-            (&first.ledger, &first.protocol, first.certified_checkpoint_index)
-                == (&second.ledger, &second.protocol, second.certified_checkpoint_index)
+        let select_fields = |status: &NodeStatus| {
+            let ledger = LedgerStatus { commit_digest: Digest::default(), ..status.ledger };
+            let index = status.certified_checkpoint_index;
+            json!({"ledger": ledger, "protocol": status.protocol, "certified_index": index})
         };
-        self.fetch_confirmed_by(is_equal, async |client| Ok(client.get_status().await?)).await
+        self.fetch_counts_by(select_fields, async |client| Ok(client.get_status().await?)).await
     }
 
     fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Report>> {

@@ -1,10 +1,12 @@
 //! Queries of stale validators, and with the genesis file of another chain.
 
 use proofledger_devnet::{Control, LinkConditions};
+use proofledger_types::api::NodeStatus;
 use proofledger_types::{Amount, ProofScheme, ValidatorId, files};
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
+use crate::rewriting_proxy::{RewritingProxy, get_api_address};
 
 const QUERIES: [&str; 8] = [
     "status",
@@ -116,4 +118,25 @@ fn every_command_names_a_genesis_of_another_chain() {
         let command = format!("{command} --genesis other.json");
         network.directory.assert_error(&command, "the genesis file is of another chain");
     }
+}
+
+/// Each validator is seen at other commits than the rest, as over links with unequal round trips.
+#[test]
+fn status_is_confirmed_although_no_two_answers_are_of_one_commit() {
+    let network = Network::start(ProofScheme::Token);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let genesis = network.devnet.chain().genesis();
+    let addresses = [0, 1, 2, 3].map(|index| get_api_address(genesis, index));
+    proxy.set_rewrite(move |request| {
+        let index = addresses.iter().position(|&address| address == request.upstream).unwrap();
+        loop {
+            let response = request.forward();
+            let status = serde_json::from_slice::<NodeStatus>(&response.1);
+            if !status.is_ok_and(|status| status.ledger.commit_index.0 % 4 != index as u64) {
+                return response;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    });
+    network.directory.run_command("status --genesis proxied.json");
 }
