@@ -359,6 +359,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Late certificates and postponed deadlines in random workloads](testing/late-certificates-of-random-workloads.md)
 - [](testing/late-schedules-with-small-limits.md)
 - [The wait for a late signer outlasts its fault](testing/late-signer-wait-outlasts-its-fault.md)
+- [A latency limit lay within the noise of the chain id](testing/latency-limit-within-the-noise.md)
 - [The test of overload failed once on a full machine](testing/overload-workload-beside-a-full-machine.md)
 - [Three provider tests fail when the CPU is short (open)](testing/provider-tests-need-cpu.md)
 - [The test of incomplete bodies failed now and then](testing/racy-test-of-incomplete-bodies.md)
