@@ -30,7 +30,7 @@ A model that had not seen the design then found three more faults in it, two of 
 | --- | --- |
 | 40 lost files at the start of a manifest stalled the provider, and failed its 20 intact files in every run. I had rejected another design for this very effect | A refusal settles an extent, and counts as one. Resetting the meter instead would let a provider trickle between refusals |
 | Answers that stopped just short of an extent counted as progress for ever | The bytes of a request that stores nothing are taken back. That is at most one extent, unlike the design above |
-| Eight providers behind one slow link each looked eight times too slow | A provider that is sending is charged its share of the running requests |
+| Eight providers behind one slow link each looked eight times too slow | A provider that has sent a byte is charged its share of the running requests. Requiring a recent byte still lost one file of eight, whose connection the others had starved |
 
 **Cost.** A file's first extent travels alone, which adds one round trip. A filing that is repeated after an unknown result can use the quota twice.
 

@@ -26,7 +26,7 @@ pub(super) struct ProgressMeter {
     waited_duration: Duration,
     counted_until: Instant,
     byte_count: u64,
-    received_at: Option<Instant>,
+    has_received: bool,
     /// `waited_duration` and `byte_count` at most once per tick. Only the first is older than `timeout`.
     samples: VecDeque<(Duration, u64)>,
 }
@@ -39,7 +39,7 @@ impl ProgressMeter {
             waited_duration,
             counted_until: now,
             byte_count: 0,
-            received_at: None,
+            has_received: false,
             samples,
         }
     }
@@ -53,8 +53,9 @@ impl ProgressMeter {
         self.waited_duration
     }
 
-    pub fn record_bytes(&mut self, byte_count: u64, now: Instant) {
-        (self.byte_count, self.received_at) = (self.byte_count + byte_count, Some(now));
+    pub fn record_bytes(&mut self, byte_count: u64) {
+        self.byte_count += byte_count;
+        self.has_received |= byte_count > 0;
     }
 
     /// Replaces the `recorded_bytes` of a request that has ended by what it was worth.
@@ -63,12 +64,11 @@ impl ProgressMeter {
     }
 
     /// Records a wait from `started_at` until `now`. One of more than two ticks included a suspension.
-    /// A provider that is sending answers only for its `link_share`, because the others may fill the link.
+    /// A provider that has sent a byte answers only for its `link_share`, because the others may fill the link.
     pub fn record_wait(&mut self, started_at: Instant, now: Instant, link_share: f64) {
         self.expire_samples(now);
         let duration = now.saturating_duration_since(started_at.max(self.counted_until));
-        let is_sending = self.received_at.is_some_and(|time| now < time + self.timeout / 2);
-        let share = if is_sending { link_share } else { 1.0 };
+        let share = if self.has_received { link_share } else { 1.0 };
         self.waited_duration += duration.min(2 * self.get_tick()).mul_f64(share);
         self.counted_until = now;
         if self
@@ -120,7 +120,7 @@ mod tests {
     ) {
         for _ in 0..seconds {
             let started_at = std::mem::replace(now, *now + Duration::from_secs(1));
-            meter.record_bytes(rate, *now);
+            meter.record_bytes(rate);
             (0..request_count).for_each(|_| meter.record_wait(started_at, *now, 1.0));
         }
     }
@@ -148,7 +148,7 @@ mod tests {
             let mut meter = ProgressMeter::new(TIMEOUT, now);
             for _ in 0..seconds {
                 now += Duration::from_secs(1);
-                (rate > 0).then(|| meter.record_bytes(rate, now));
+                meter.record_bytes(rate);
                 meter.record_wait(now - Duration::from_secs(1), now, 0.125);
             }
             assert_eq!(meter.measure_rate(now), Some(expected));

@@ -188,7 +188,7 @@ impl ProviderSource {
         // A connection that has worked gets half, which leaves time for a new one if a router has dropped it.
         let expires_at = Mutex::new(started_at + timeout);
         let record_bytes = |byte_count: usize| {
-            self.meter.lock().record_bytes(byte_count as u64, Instant::now());
+            self.meter.lock().record_bytes(byte_count as u64);
             *expires_at.lock() = self.get_waited_duration() + timeout / 2;
         };
         let check = || match self.check_progress(min_rate) {
