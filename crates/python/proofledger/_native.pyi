@@ -7,7 +7,15 @@ from _typeshed import StrPath
 from proofledger import documents
 from proofledger.results import FileCommitment, MarketStatus, RetrievalReport
 
-__all__ = ["Client", "Retriever", "compute_commitment", "create_key_file", "read_public_key", "verify_files"]
+__all__ = [
+    "Client",
+    "Retriever",
+    "compute_commitment",
+    "compute_deposit_reference",
+    "create_key_file",
+    "read_public_key",
+    "verify_files",
+]
 
 @final
 class Client:

@@ -42,8 +42,8 @@ struct HashEntry {
     /// When the last hash ended or `version` was first seen, whichever is later.
     unchanged_since: Instant,
     delay: Duration,
-    /// The `delay` of the next version. Only the first hash of a version raises it, so a wrong file that
-    /// has stayed unchanged for long is hashed soon after its correction.
+    /// The `delay` of the next version. For a small file only the first hash of a version raises it, so one
+    /// that was wrong for long is hashed soon after its correction. A large one has its fingerprint.
     next_version_delay: Duration,
     /// The delay before the search doubts the last hash. It grows without a limit.
     rehash_delay: Duration,
@@ -216,7 +216,7 @@ impl Prover {
                 entry.attempted_version.replace(entry.version) != Some(entry.version);
             if is_useful {
                 entry.next_version_delay = Duration::ZERO;
-            } else if is_first_attempt {
+            } else if is_first_attempt || entry.version.is_large() {
                 entry.next_version_delay = entry.delay;
             }
             // A hash without the tuple tree must not cause that to be built again.
