@@ -96,6 +96,16 @@ def copy_source_tree(tree: Path) -> None:
             destination.write_bytes(content)
 
 
+def copy_or_link(source: str, destination: str) -> None:
+    """Links the libraries of other projects, which no mutant builds again."""
+    path = Path(source)
+    is_library = path.suffix in (".rlib", ".rmeta", ".so", ".a", ".o")
+    if is_library and "proofledger" not in path.name:
+        os.link(source, destination)
+    else:
+        shutil.copy2(source, destination)
+
+
 @dataclass(frozen=True)
 class Runner:
     scratch_directory: Path
@@ -160,7 +170,7 @@ class Runner:
         """Copies the tree with its build cache, so that another mutant can run beside this one."""
         directory = self.scratch_directory.with_name(str(index))
         shutil.rmtree(directory, ignore_errors=True)
-        shutil.copytree(self.scratch_directory, directory)
+        shutil.copytree(self.scratch_directory, directory, copy_function=copy_or_link)
         return replace(self, scratch_directory=directory)
 
     def run_mutant(self, mutant: Mutant) -> Outcome:
