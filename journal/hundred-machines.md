@@ -204,7 +204,7 @@ evaluate too late and shed their clients, so that the median upload is 90 MB/s, 
 The manual's figures should be those of the latest product. The peak, its faults and the higher loads need separate machines, and so do 250 validators, whose scale model passes.
 
 We measured 625ca75e, and took it for release 0.5.0. That was wrong: the release is d998935a, which lacks the changes of the fifth and sixth questions. 625ca75e is a development build between 0.5.0 and 0.6.0.
-It is not in this repository's history, nor are the commits of the fifth and sixth answers. Their changes were merged as ac663442 to 2c3840f8.
+It is not in this repository's history, nor are the commits of the fifth and sixth answers. Their changes were merged as ac663442 to 2c3840f8, but 71e4d857 removed the growth of the receive windows again before 0.6.0.
 
 1. What are they, beside 0.4.0 on the same machines?
 2. Do 40,000 separate clients with TLS change the peak or the pause? On one machine 4,000 of them collapsed after a pause, but there the generator lacked CPU time.

@@ -2,7 +2,7 @@
 
 **Problem.** Before release 0.5.0, fault tests were loosened after they had failed, some checks could not fail, and some tests failed now and then. Models that wrote none of the product listed those at d998935a.
 
-**Method.** Another model compared each item with the code of b469bdd1, on the way to 0.6.0. It read the tests and the checkers, and **ran none of them**. So "unchanged" says nothing about today's rate of failures.
+**Method.** Another model compared each item with the code of b469bdd1, on the way to 0.6.0, and read the changes to them up to 65d883cf. It read the tests and the checkers, and **ran none of them**. So "unchanged" says nothing about today's rate of failures.
 An *expected failure* asserts the right behavior inside `expect_failure`. It restores the test, and leaves the [bug](../docs/known-issues.md) open.
 
 ## Tests that were loosened
@@ -26,6 +26,8 @@ An *expected failure* asserts the right behavior inside `expect_failure`. It res
 | `recover_with` of the command tests | Open | It passes `--grace-rounds 60`, so its callers do not have the default grace |
 | `load_with_usual_backlog` | Open | It still raises `backlog_bytes` of stored schedules to 32 KiB |
 | The audit's false `insufficient_collateral` | Open | It counts only `undecided` answers within 2 s, and allows some |
+| `uneven_disks_in_a_bare_quorum_add_only_their_syncs`, [changed](bugs/testing/latency-limit-within-the-noise.md) after the list was made | Its limit of 305 ms on one run's p50 became 297 ms on the mean of four | A limit for each run. One can now exceed 305 ms |
+| The test of receive windows in slow rounds, also changed since | It passed after 0.5.0, and is an expected failure since 71e4d857 removed the windows' growth | The fix |
 | The limits on the dials and samples of a client's walk | Not compared | They [were raised](review-flow-control.md) with the rule |
 
 These changes had been judged as strict as before, or concern deleted rules and scripts outside the repository, and were not compared again: the probes' expected failures, the span without a quorum in `bench`, the audit's filter for waived slots,
@@ -69,7 +71,7 @@ All but the last two rows are open.
 | `exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained`, `provider_commands_show_a_debt_and_a_pending_deposit` | Unchanged. Each failed once, probably in a race with its period |
 | `a_client_that_reads_a_burst_of_refusals_keeps_its_connection` | Unchanged, with [only a probable cause](bugs/testing/burst-of-refusals-on-a-busy-machine.md) |
 | `compressed_trailers_of_answered_requests`, and the workloads `crashes` and `agreement` | Unchanged. They failed on busy machines. The workload `upgrade` no longer exists |
-| `challenges_beyond_the_capacity_are_refused_and_slash_no_honest_provider` | Unchanged, but [fewer tests run beside it](bugs/testing/overload-workload-beside-a-full-machine.md) |
+| `challenges_beyond_the_capacity_are_refused_and_slash_no_honest_provider` | Unchanged, but [fewer tests run beside it](bugs/testing/overload-workload-beside-a-full-machine.md), and a late generator [no longer counts refusals as lost](bugs/testing/refusals-counted-as-lost.md). That was not confirmed as the cause |
 | `many_sessions_at_ten_times_the_link_capacity_miss_nothing` | Unchanged. Its fix was confirmed on only six schedules |
 | Random schedules with a late upgrade | Open, with the expected failure `known_issue_supporter_that_lags_at_the_deadline_delays_the_upgrade_by_a_period` |
 | Random workloads whose deadlines moved without a fault, on under a quarter of a core per validator | Not checked |

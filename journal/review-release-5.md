@@ -1,7 +1,7 @@
 # Review of the first changes after release 0.5.0
 
 **Question.** Can one of the changes that were merged as ac663442 to 2c3840f8 slash an honest provider, let a cheater escape, lose data, panic, halt the chain, or give a faulty party a new lever?
-A model that wrote none of them read each change of the product and of its tests, and tried two features on real processes. The validators' changes were only read. All are part of 0.6.0, and not of 0.5.0.
+A model that wrote none of them read each change of the product and of its tests, and tried two features on real processes. The validators' changes were only read. None is part of 0.5.0, and the scaled windows were removed again before 0.6.0.
 
 ## Found
 

@@ -357,7 +357,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Five tests failed once under load](testing/five-tests-that-failed-under-load.md)
 - [A Byzantine fault that was never undone aborted the checker of `bench`](testing/lasting-byzantine-fault-aborts-the-checker.md)
 - [Late certificates and postponed deadlines in random workloads](testing/late-certificates-of-random-workloads.md)
-- [](testing/late-schedules-with-small-limits.md)
+- [Two schedules with small limits miss their time limits](testing/late-schedules-with-small-limits.md)
 - [The wait for a late signer outlasts its fault](testing/late-signer-wait-outlasts-its-fault.md)
 - [A latency limit lay within the noise of the chain id](testing/latency-limit-within-the-noise.md)
 - [The test of overload failed once on a full machine](testing/overload-workload-beside-a-full-machine.md)

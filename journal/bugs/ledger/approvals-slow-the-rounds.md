@@ -8,7 +8,7 @@
 
 **Test.** `attestation_covers_approvals_from_version_6_on`.
 
-**Measured** with the tester's script, a debug build and four cores of a busy machine: 54 ms of CPU time per megabyte, against 55 for signed duplicates, and 3.1 rounds a second against 2.6. Before, it was 149 against 28 with a release build.
+**Measured** with the script that had shown it, a debug build and four cores of a busy machine: 54 ms of CPU time per megabyte, against 55 for signed duplicates, and 3.1 rounds a second against 2.6. Before, it was 149 against 28 with a release build.
 One run of two failed its limit on unready time, while a simulation shared those cores.
 
 **Cost.** None for honest traffic.
