@@ -14,6 +14,8 @@ Any check must also never fire after a crash, a power loss or a remount, because
 The earlier entries assumed that a record must be durable before the signature. That holds for a statement that *nothing later* was signed, which `.period` is, but not for evidence that *something* was.
 After a power loss the record can be as old as the kernel's writeback delay, about 30 s. A backup of those last seconds is then left to the stamp.
 
+Such a write took 28 µs at the median and 66 µs at the 99th percentile, in a local loop on ext4 beside other load. Its effect on receipts was not measured. A volume of the key records that hangs now stops the log at once, instead of at the next period.
+
 The first design named the directory by its checksum seed, and called any other directory stale. A start of all validators on empty mount points would then have overwritten the records, and the intact volumes would have looked stale.
 It also needed a sync whenever the position went down. Ordering positions by generation, epoch, signing floor and offset needs neither, because a replaced directory always gets a higher floor. A directory without a floor writes no record.
 
