@@ -24,7 +24,7 @@ An author that starts from idle in slow rounds then waits once, which makes the 
 
 | Option | Verdict |
 | --- | --- |
-| **A window holds its rate for as long as the last 22 evaluated rounds took, up to twice its size** | Built, and [removed again](windows-by-stake.md) before 0.6.0. Ordering takes under 10 rounds, and nobody proposes with 12 unevaluated commits, so 22 rounds cover a fragment at any speed. At full speed nothing changes |
+| **A window holds its rate for as long as the last 22 evaluated rounds took, up to twice its size** | Built, and [removed again](bugs/deadlines/small-validator-cannot-carry-a-provider.md) before 0.6.0. Ordering takes under 10 rounds, and nobody proposes with 12 unevaluated commits, so 22 rounds cover a fragment at any speed. At full speed nothing changes |
 | Free the bytes at the commit | Not built. It removes only the evaluator's delay, and ordering alone takes 2 s at 3 rounds a second |
 | Double every window | Byzantine authors would hold twice the memory and promises at full speed too |
 | Lend idle authors' shares | There are none: the SDK balances by bytes, and 62 of 100 authors uploaded over 90 MB/s |
