@@ -17,4 +17,6 @@ An older network still arrives in version 6 in its one stop. The manifest's snap
 **The rolling upgrade.** An ignored test starts that network on the released binary, with two released daemons and three customers that challenge without a pause. It replaces one validator per period, by SIGTERM and SIGKILL in turn,
 one daemon before them and one after, and then schedules version 6. Nobody is slashed, and the old answers, the evidence and a new archive verify.
 
+**Random schedules.** 1,160 fresh ones passed on the final rules, of which 260 changed their committee and 260 their parameters. The aim was 100,000, which takes about 12 hours on the four cores that were free. The earlier rate of 6 failures in 16,400 would have shown with a probability of only a third.
+
 **What version 6 changes** is in the [reference](../docs/reference/earlier-versions.md#version-5). Each rule has a flag in `ProtocolConfig`, and its test runs both versions.

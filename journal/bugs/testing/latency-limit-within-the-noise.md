@@ -14,6 +14,6 @@
 
 So a mere renaming failed the old test. Over 12 seeds, version 6 had a mean of 295 against 291, which is about two standard errors, so a slowdown of a few milliseconds is not excluded. No rule of version 6 runs in this schedule.
 
-**Fix.** The test runs those four seeds, with the same faults and load. Their mean p50 must be at most 297 ms, which is 7 above the earlier mean, and each p99 at most 750 as before. The old limit was 3 above a value that varies by 15.
+**Fix.** The test runs those four seeds, with the same faults and load. Their mean p50 must be at most 297 ms, which is 7 above the earlier mean, and each p99 at most 750 as before. A second model read the change, and had a limit of 315 ms put on each p50. The old limit was 3 above a value that varies by 15.
 
 **Cost.** The test takes four times as long.

@@ -125,17 +125,18 @@ fn starved_third_at_twice_the_peak_adds_only_its_stops() {
     check_faults(2.0, &build_starvation(&[1, 3, 7, 8]), [230, 650]);
 }
 
-/// A promise waits for up to two syncs. The chain id alone moves one run's p50 by 15 ms, so the limit
-/// is on the mean of four.
+/// A promise waits for up to two syncs. The chain id alone moves one run's p50 by 15 ms, so the tight
+/// limit is on the mean of four.
 #[test]
 fn uneven_disks_in_a_bare_quorum_add_only_their_syncs() {
     let disks = Fault::new(FaultKind::UnevenDisk(Duration::from_millis(300)), [6, 7, 9], Round(1));
     let faults = vec![disks, build_pause()];
     let measure_p50_ms = |seed| {
         let schedule = Schedule { faults: faults.clone(), ..build_schedule(seed, 10, 1.0) };
-        compute_percentiles_ms(&schedule, &check_latency(&schedule, [u128::MAX, 750]))[0]
+        compute_percentiles_ms(&schedule, &check_latency(&schedule, [315, 750]))[0]
     };
-    let mean_ms = (0..4).map(measure_p50_ms).sum::<u128>().div_ceil(4);
+    let seed_count = read_seed_count(4);
+    let mean_ms = (0..seed_count).map(measure_p50_ms).sum::<u128>().div_ceil(seed_count.into());
     assert!(mean_ms <= 297, "the mean receipt p50 is {mean_ms} ms, expected at most 297");
 }
 
