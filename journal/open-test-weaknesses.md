@@ -2,7 +2,7 @@
 
 **Problem.** Before release 0.5.0, fault tests were loosened after they had failed, some checks could not fail, and some tests failed now and then. Models that wrote none of the product listed those at d998935a.
 
-**Method.** Another model compared each item with the code of b469bdd1, on the way to 0.6.0, and read the changes to them up to 65d883cf. It read the tests and the checkers, and **ran none of them**. So "unchanged" says nothing about today's rate of failures.
+**Method.** Another model compared each item with the code of b469bdd1, on the way to 0.6.0, and read the changes to them up to 5b490134. It read the tests and the checkers, and **ran none of them**. So "unchanged" says nothing about today's rate of failures.
 An *expected failure* asserts the right behavior inside `expect_failure`. It restores the test, and leaves the [bug](../docs/known-issues.md) open.
 
 ## Tests that were loosened
@@ -26,7 +26,7 @@ An *expected failure* asserts the right behavior inside `expect_failure`. It res
 | `recover_with` of the command tests | Open | It passes `--grace-rounds 60`, so its callers do not have the default grace |
 | `load_with_usual_backlog` | Open | It still raises `backlog_bytes` of stored schedules to 32 KiB |
 | The audit's false `insufficient_collateral` | Open | It counts only `undecided` answers within 2 s, and allows some |
-| `uneven_disks_in_a_bare_quorum_add_only_their_syncs`, [changed](bugs/testing/latency-limit-within-the-noise.md) after the list was made | Its limit of 305 ms on one run's p50 became 297 ms on the mean of four | A limit for each run. One can now exceed 305 ms |
+| `uneven_disks_in_a_bare_quorum_add_only_their_syncs`, [changed](bugs/testing/latency-limit-within-the-noise.md) after the list was made | Its limit of 305 ms on one run's p50 became 297 ms on the mean of four | Each run may now have 315 ms |
 | The test of receive windows in slow rounds, also changed since | It passed after 0.5.0, and is an expected failure since 71e4d857 removed the windows' growth | The fix |
 | The limits on the dials and samples of a client's walk | Not compared | They [were raised](review-flow-control.md) with the rule |
 
