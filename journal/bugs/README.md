@@ -276,6 +276,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 ## sdk
 
+- [At the end of a period, a batch with an unknown slot was given up as undecided](sdk/batch-given-up-at-a-periods-end.md)
 - [One call filed two challenges after a long outage](sdk/challenge-filed-twice.md)
 - [Faulty validators could hide a challenge by chance](sdk/challenge-hidden-by-chance.md)
 - [Challenges beyond a limit were retried until the timeout](sdk/challenge-retry-storm.md)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use proofledger_types::api::{ItemResult, Rejection, SubmitOptions, SubmitResponse};
-use proofledger_types::{Submission, ValidatorId};
+use proofledger_types::{Round, Submission, ValidatorId};
 use tokio::sync::mpsc;
 
 use crate::local_delay::await_answer;
@@ -44,6 +44,8 @@ struct Call<'a> {
     last_error: ClientError,
     /// The limits on extents say nothing about overload, and a false identifier would cost their bytes.
     is_sampled_challenge: bool,
+    /// That of a challenge, or 0.
+    expiry_round: Round,
     remaining_overloads: usize,
     /// The sends that no validator has refused. Each may still be committed.
     open_send_count: usize,
@@ -114,7 +116,9 @@ impl Call<'_> {
         let is_client_limit =
             matches!(&answer, Err(ClientError::Api { code, .. }) if code == "client_limit");
         // A commit has judged a partly filed batch. The rest met a limit, which may have ended since.
+        // If it outlasts the period, the rest can instead await the next one for a final rejection.
         let is_partly_filed = self.is_sampled_challenge
+            && self.expiry_round <= context.view.period_deadline
             && answer.as_ref().is_ok_and(|answer| answer.results.iter().copied().any(is_accepted));
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
@@ -294,6 +298,7 @@ impl Client {
             doubted_result: None,
             rejection_count: 0,
             is_sampled_challenge: challenge.is_some_and(|it| it.extent_index.is_none()),
+            expiry_round: challenge.map(|it| it.expiry_round).unwrap_or_default(),
             outcomes: GroupOutcomes::default(),
             last_error: timeout_error.clone(),
             remaining_overloads: if customer.is_some() {

@@ -598,3 +598,36 @@ async fn wrong_key_is_rejected_beside_a_silent_validator_and_after_a_failed_chec
         assert!(is_rejected, "{result:?}");
     }
 }
+
+/// Until the next period opens, an unknown slot can still be assigned before the challenge expires.
+#[tokio::test]
+async fn partly_filed_batch_at_the_end_of_a_period_awaits_its_final_rejection() {
+    const UNKNOWN_SLOT: u32 = 7;
+    let answer_count = AtomicUsize::new(0);
+    let (_, client) = Network::start(move |request| {
+        if request.uri.path() == "/v1/certificates/latest" {
+            let round = Round(request.chain.genesis().parameters.period_rounds - 5);
+            let (index, commit_round) = (CheckpointIndex(1), round);
+            let checkpoint = Checkpoint { index, round, commit_round, ..Default::default() };
+            return encode_response(&request.certify_checkpoint(checkpoint));
+        } else if request.submissions.is_empty() {
+            return answer_query(request);
+        }
+        let bodies = request.submissions.iter().map(|submission| &submission.body);
+        let items = bodies.flat_map(|body| (0..body.count_items()).map(move |index| (body, index)));
+        let results = items.map(|(body, index)| match body.get_challenge(index).unwrap().slot.0 {
+            UNKNOWN_SLOT if answer_count.fetch_add(1, Relaxed) < 8 => {
+                ItemResult::Rejected { reason: Rejection::Undecided }
+            }
+            UNKNOWN_SLOT => ItemResult::Rejected { reason: Rejection::UnknownSlot },
+            slot => ItemResult::Filed { challenge: ChallengeId(slot.into()) },
+        });
+        encode_response(&SubmitResponse { results: results.collect(), receipt: None })
+    })
+    .await;
+    let key = derive_client_key();
+    let calls =
+        (0..=UNKNOWN_SLOT).map(|slot| client.file_challenge(CustomerId(0), &key, SlotId(slot)));
+    let result = futures::future::join_all(calls).await.pop().unwrap();
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::UnknownSlot))), "{result:?}");
+}
