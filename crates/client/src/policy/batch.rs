@@ -45,6 +45,11 @@ impl Batch {
         Arc::new(Self { submission, jobs, byte_count, is_resigned: false })
     }
 
+    /// Returns whether it is an extent, or one proof of a similar size.
+    pub(super) fn is_large(&self) -> bool {
+        self.byte_count > MAX_BATCH_BYTES
+    }
+
     pub(super) fn is_response(&self) -> bool {
         matches!(self.jobs[0].statement.obligation, Obligation::Response { .. })
     }

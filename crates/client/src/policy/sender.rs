@@ -218,15 +218,17 @@ impl Sender {
         }
     }
 
-    /// Returns whether the batch has no open request, or the uplink has room for a copy.
-    fn can_resend(&self, now: Duration, transfer: &Transfer) -> bool {
-        !transfer.delivery.has_open_request() || self.uplink.has_copy_room(now, &transfer.batch)
+    /// Returns whether the batch has no open request, or may have another.
+    fn can_resend(&self, context: Context, transfer: &Transfer) -> bool {
+        !transfer.delivery.has_open_request()
+            || self.uplink.has_copy_room(context.now, &transfer.batch)
+            || self.is_stalled_copy_allowed(context, transfer)
     }
 
     /// Sends to as many of `targets` as `limit` allows, and restarts the timer.
     fn send_batch(
         &mut self,
-        Context { now, view }: Context,
+        context @ Context { now, view }: Context,
         id: BatchId,
         transfer: &mut Transfer,
         (targets, limit): (&[ValidatorId], SendLimit),
@@ -236,7 +238,7 @@ impl Sender {
         let timeout = view.get_timeout(expects_certified_receipt) * (1 << doubling_count);
         self.set_step(id, transfer, Step::Sent, now + timeout - PROBE_TIMEOUT);
         for (index, &validator) in targets.iter().enumerate() {
-            if limit == SendLimit::CopyBudget && !self.can_resend(now, transfer) {
+            if limit == SendLimit::CopyBudget && !self.can_resend(context, transfer) {
                 break;
             }
             let is_budgeted_copy =

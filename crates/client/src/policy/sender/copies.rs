@@ -65,7 +65,7 @@ impl Sender {
     pub(super) fn start_check(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
         let transferred_at = transfer.sent_at + self.uplink.get_transfer_time(&transfer.batch);
-        if now < transferred_at || !self.can_resend(now, transfer) {
+        if now < transferred_at || !self.can_resend(context, transfer) {
             // Tables and their connections would only load the link further.
             transfer.check_count = transfer.check_count.max(1);
             return self.set_step(id, transfer, Step::Sent, now + MIN_TIMEOUT);
@@ -161,7 +161,7 @@ impl Sender {
             let is_slow = input_time >= check.sent_at + expected * 3 / 2;
             if source == check.validator
                 || !transfer.delivery.can_send(source)
-                || !self.can_resend(context.now, transfer)
+                || !self.can_resend(context, transfer)
                 || !(is_silent || is_slow && (is_free || self.copy_budget.try_take_copy()))
             {
                 continue;

@@ -12,6 +12,7 @@ use proofledger_types::api::{ItemResult, LoadTable};
 use proofledger_types::margins::{FALLBACK_ROUNDS, OVERDUE_AGE_ROUNDS};
 use proofledger_types::{Round, ValidatorId};
 
+use super::copies::RETRY_TARGET_COUNT;
 use super::report::{KnownDeadline, Report};
 use super::{BatchId, SendLimit, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
@@ -148,6 +149,19 @@ impl Sender {
     ) -> Duration {
         let rounds = context.view.clock.refine_estimate(self.rounds);
         rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
+    }
+
+    /// Returns whether a large batch needs no room for a copy, because no large one has had a receipt since
+    /// its last send. Censors can keep the link's rate unknown, and one such batch takes all the room.
+    /// Few copies are open until half of the window has passed, in case the link is that slow.
+    pub(super) fn is_stalled_copy_allowed(&self, context: Context, transfer: &Transfer) -> bool {
+        let window_rounds = context.view.config().parameters.response_window_rounds;
+        let margin_rounds = FALLBACK_ROUNDS.max(window_rounds / 2);
+        let holders = transfer.delivery.iter_in_flight().filter(|&it| !context.view.is_failing(it));
+        transfer.batch.is_large()
+            && self.uplink.large_receipted_at < transfer.sent_at
+            && (holders.count() < RETRY_TARGET_COUNT
+                || context.now >= self.get_time_before(context, transfer, margin_rounds))
     }
 
     pub(super) fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {

@@ -23,6 +23,9 @@ const COPY_DRAIN_TIME: Duration = Duration::from_secs(8);
 
 /// A batch is not copied within this multiple of its own time on the link, which it shares with others.
 const TRANSFER_TIME_FACTOR: f64 = 4.0;
+/// A cold estimate would let each censor hold an extent for 7 s. Extents need 0.8 Mbit/s, and this is
+/// four times their transfer at that rate.
+const MAX_TRANSFER_TIME: Duration = Duration::from_millis(2500);
 /// The timeout of every send covers the transfer of this many bytes.
 const TIMEOUT_COVERED_BYTES: usize = 8 << 10;
 
@@ -64,6 +67,8 @@ pub(super) struct Uplink {
     /// When a batch last left the queue, or the latest end of a backoff.
     active_until: Duration,
     receipted_at: Duration,
+    /// The same for a [large](Batch::is_large) batch.
+    pub large_receipted_at: Duration,
     /// The latest time at which a request with a receipt was sent.
     receipted_send_time: Duration,
 }
@@ -78,6 +83,7 @@ impl Default for Uplink {
             copied_at: Duration::ZERO,
             active_until: Duration::ZERO,
             receipted_at: Duration::ZERO,
+            large_receipted_at: Duration::ZERO,
             receipted_send_time: Duration::ZERO,
         }
     }
@@ -126,8 +132,8 @@ impl Uplink {
     /// Returns how long the link alone can keep a send of `batch` from its answer.
     pub fn get_transfer_time(&self, batch: &Batch) -> Duration {
         let byte_count = batch.byte_count.saturating_sub(TIMEOUT_COVERED_BYTES);
-        MAX_QUEUE_TIME
-            .mul_f64(TRANSFER_TIME_FACTOR * byte_count as f64 / self.measured_bytes as f64)
+        let factor = TRANSFER_TIME_FACTOR * byte_count as f64 / self.measured_bytes as f64;
+        MAX_QUEUE_TIME.mul_f64(factor).min(MAX_TRANSFER_TIME)
     }
 
     pub fn record_copy(&mut self, now: Duration, batch: &Batch) {
@@ -168,6 +174,9 @@ impl Uplink {
         let Attempt { flight_bytes, sent_at, .. } = *attempt;
         (self.receipted_at, self.receipted_send_time) =
             (now, self.receipted_send_time.max(sent_at));
+        if attempt.batch.is_large() {
+            self.large_receipted_at = now;
+        }
         let gain = MAX_QUEUE_TIME.div_duration_f64(latency).min(16.0);
         let sample =
             ((flight_bytes as f64 * gain) as usize).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);

@@ -147,7 +147,6 @@ fn second_check_exposes_a_false_overload_of_the_whole_network() {
 fn copies_exceed_the_budget_only_once_one_has_won() {
     for (is_censored, expected_count) in [(true, 38), (false, 0)] {
         let mut script = Script::new(0, 40);
-        script.session.assume_fast_uplink();
         script.batch_bytes = 40;
         let originals = script.request_proofs(0..40);
         script.serve_tables_for(TIMEOUT, |_| Some(0));

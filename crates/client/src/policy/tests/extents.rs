@@ -22,7 +22,7 @@ fn serve_challenge(script: &mut Script, extent_index: Option<u64>) {
 
 /// Every validator serves its load table, but none answers the submission.
 #[test]
-fn extent_gains_few_copies_until_the_fallback() {
+fn extent_goes_to_three_validators_at_once_until_half_of_its_window_has_passed() {
     let count_targets = |extent_index: Option<u64>, seconds| {
         let mut script = Script::new(0, 1);
         script.batch_bytes = if extent_index.is_some() { 65 << 10 } else { 4000 };
@@ -31,6 +31,6 @@ fn extent_gains_few_copies_until_the_fallback() {
         collect_validators(&script.attempts).len()
     };
     assert_eq!(count_targets(None, 12), VALIDATOR_COUNT);
-    assert_eq!([6, 12, 20].map(|seconds| count_targets(Some(0), seconds)), [1, 2, 3]);
+    assert_eq!(count_targets(Some(0), 12), 3);
     assert_eq!(count_targets(Some(0), 27), VALIDATOR_COUNT);
 }

@@ -1,5 +1,6 @@
-//! A session behind an uplink that its open requests share unevenly. All validators are honest and idle.
+//! A session behind an uplink that its open requests share unevenly. The validators are idle.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofledger_types::*;
@@ -14,12 +15,21 @@ struct Link {
     /// The open requests, each with its unsent bytes.
     requests: Vec<(Attempt, f64)>,
     sent_bytes: usize,
+    /// The first so many validators that get evidence serve their load tables, and never answer it.
+    censor_count: usize,
+    censors: BTreeSet<ValidatorId>,
 }
 
 impl Link {
     fn new(kbit_per_second: u32) -> Self {
         let bytes_per_second = f64::from(kbit_per_second) * 125.0;
-        Self { bytes_per_second, requests: Vec::new(), sent_bytes: 0 }
+        Self {
+            bytes_per_second,
+            requests: Vec::new(),
+            sent_bytes: 0,
+            censor_count: 0,
+            censors: BTreeSet::new(),
+        }
     }
 
     /// Runs the session for one tick, with a new status in every second.
@@ -29,6 +39,9 @@ impl Link {
             script.serve_status(&build_current_checkpoint(script));
         }
         for attempt in script.take_attempts() {
+            if self.censors.len() < self.censor_count {
+                self.censors.insert(attempt.validator);
+            }
             self.sent_bytes += attempt.batch.byte_count;
             self.requests.push((attempt.clone(), attempt.batch.byte_count as f64));
         }
@@ -39,7 +52,8 @@ impl Link {
             *unsent_bytes -= tick_bytes * get_weight(attempt) / total_weight;
             *unsent_bytes <= 0.0
         });
-        finished.for_each(|(attempt, _)| script.certify_attempt(&attempt, 0));
+        let answered = finished.filter(|request| !self.censors.contains(&request.0.validator));
+        answered.for_each(|(attempt, _)| script.certify_attempt(&attempt, 0));
     }
 }
 
@@ -80,6 +94,23 @@ fn copies_leave_the_extents_enough_of_a_link_of_800_kbit() {
         assert_eq!(script.count_confirmations(), EXTENT_COUNT, "salt {salt}");
         let ratio = link.sent_bytes as f64 / (EXTENT_COUNT * script.batch_bytes) as f64;
         assert!(ratio <= 1.25, "salt {salt}: {ratio} bytes were sent per byte of an extent");
+    }
+}
+
+/// The session has no receipt yet, so it assumes the slowest link.
+#[test]
+fn extents_of_a_new_session_pass_a_censoring_third_in_time() {
+    for (salt, extent_count) in (0..8).flat_map(|salt| [(salt, 1), (salt, 2), (salt, 45)]) {
+        let mut script = Script::new(salt, 1);
+        let mut link = Link { censor_count: (VALIDATOR_COUNT - 1) / 3, ..Link::new(10_000) };
+        script.batch_bytes = 65 << 10;
+        open_challenges(&mut script, extent_count as u64);
+        let deadline = script.now + 285 * ROUND_INTERVAL;
+        while script.count_confirmations() < extent_count && script.now < deadline {
+            link.run_tick(&mut script);
+        }
+        assert_eq!(link.censors.len(), link.censor_count);
+        assert_eq!(script.count_confirmations(), extent_count, "salt {salt}");
     }
 }
 
