@@ -156,8 +156,7 @@ fn known_issue_slow_rounds_lower_the_rate_of_receive_windows() {
         (2600 << 10, 48 << 10, 256);
     let disks = FaultKind::SlowDisk(Duration::from_millis(250));
     schedule.faults = vec![Fault::new(disks, 0..10, Round(1)).with_duration_ms(30_000)];
-    // Over 1% of the requests have no certified receipt, so only the p50 has a bound.
-    let [p50, p99] = compute_percentiles_ms(&schedule, &check_latency(&schedule, [800, u128::MAX]));
+    let [p50, p99] = compute_percentiles_ms(&schedule, &check_latency(&schedule, [1400, 7500]));
     proofledger_expected_failure::expect_failure("receipts take", || {
         assert!(p50 <= 580 && p99 <= 2000, "receipts take {p50} ms at p50, and {p99} ms at p99");
     });
