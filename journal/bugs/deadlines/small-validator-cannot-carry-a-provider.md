@@ -22,7 +22,7 @@ The earlier entry rejected loans because they bound "nothing while links have ro
 | One pool of a single window for all borrowers | One Byzantine key could empty it |
 
 **The growth in slow rounds is removed.** [It](../../tenfold-tail.md#receive-windows) had doubled both bounds, to 512 MiB and about 1,300 rounds. `experiments/windows-that-grow-in-slow-rounds.patch` restores it in place of the loans.
-Its simulator test keeps its limits, and is now the expected failure of `slow-rounds-fill-windows`.
+Its simulator test keeps its limits, and is now the expected failure of `slow-rounds-fill-windows`: receipts take 1,244 ms at p50 and 6,845 at p99, instead of at most 580 and 2,000.
 
 **Tests.** `small_key_whose_fragments_are_ordered_is_lent_a_window_without_promises`, and those of `receive_window.rs`. In the finder's script all 6,000 challenges are answered.
 

@@ -27,6 +27,7 @@ Each needs a dial, unless the client holds a connection to all. A halt adds its 
 | The finder's scripts, per daemon | Before | After |
 | --- | --- | --- |
 | Cold start, 25 validators: dials in 20 s | 164 with 30 validators | 42 |
+| Cold start, 100 validators: dials in 20 s; then a second | 270; 3.3 | 150; 1.3 |
 | Halt, 30 validators: connections | 15.4 | 3.9 |
 | Outage with pending evidence, 25 validators: dials a second | 13 | 1.4 |
 | After an outage, 50 validators: handshakes in 60 s | 59 | 11 |
