@@ -71,6 +71,9 @@ Four validators of release 0.5.0 and an optimized debug build of the command sha
 | One deposit with a reference | 0.3, 0.3, 0.3 | 0.4, 0.3, 0.5 |
 | One deposit with a name | 0.5, 0.3, 0.3 | 0.9, 0.7, 0.5 |
 
+Those files hid a regression: a `release` of 66,000 rows took 34 s instead of 14 s. I first blamed the machine's load. The SDK counts each item as at least 128 bytes, so it sent the last of 4,096 short operations separately,
+and the command took the partly used numbers for another operator's. Batches now use the same weight, and that file takes 9 s on a quieter machine.
+
 A resumed command takes up to one cancellation per signed operation, and waits for a certificate. The journal has format 2, which earlier releases refuse.
 Journals that the binaries of 0.4.0 and 0.5.0 left in the middle of 5,000 rows resumed exactly, the first after `migrate`. The releases before those had no journal.
 

@@ -505,12 +505,22 @@ impl BatchCapacity {
     fn reserve_operations(&mut self, plan: &[PlannedOperation]) -> usize {
         /// The sequence number, the signature and the tags.
         const ENVELOPE_BYTES: usize = 80;
+        /// The SDK counts each item as at least this long, and splits what then exceeds a request.
+        const MIN_ITEM_BYTES: usize = MAX_SUBMIT_BYTES / OPERATIONS_PER_BATCH;
         let fitting = plan.iter().take(self.operation_count).map_while(|planned| {
-            let size = ENVELOPE_BYTES + encode(&planned.operation).len();
+            let size = MIN_ITEM_BYTES.max(ENVELOPE_BYTES + encode(&planned.operation).len());
             self.byte_count.checked_sub(size).map(|rest| self.byte_count = rest)
         });
         let count = fitting.count();
         self.operation_count -= count;
         count
     }
+}
+
+#[test]
+fn batch_of_short_operations_fits_one_request_of_the_sdk() {
+    let mut window = SendWindow::default();
+    window.operation_count = OPERATIONS_PER_BATCH;
+    let plan = vec![PlannedOperation::new(MarketOperation::CANCELLATION); OPERATIONS_PER_BATCH];
+    assert_eq!(BatchCapacity::new(window).reserve_operations(&plan), OPERATIONS_PER_BATCH - 1);
 }
