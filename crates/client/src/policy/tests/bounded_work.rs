@@ -203,3 +203,18 @@ fn session_slows_down_only_while_more_than_a_third_of_stake_answers_slowly() {
     assert_eq!(count_requests_of_slow_validators(5, Duration::ZERO), 1);
     assert_eq!(count_requests_of_slow_validators(5, Duration::from_secs(15)), healthy_count);
 }
+
+/// Each new stream repeats the open challenges, on uplinks that are already full.
+#[test]
+fn known_issue_session_opens_new_streams_while_all_validators_answer_slowly() {
+    let mut script = Script::new(0, 1);
+    for validator in script.view.committee().iter_validators() {
+        script.view.record_query_latency(script.now, validator, Duration::from_secs(3));
+    }
+    let source = script.stream_sources.remove(0);
+    script.view.set_failing(source, true);
+    script.advance_time(ROUND_INTERVAL);
+    proofledger_expected_failure::expect_failure("opens a stream", || {
+        assert!(script.stream_sources.is_empty(), "the session opens a stream");
+    });
+}
