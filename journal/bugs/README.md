@@ -113,7 +113,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Three delayed proofs a second sustained a saturation](deadlines/delayed-proofs-sustain-saturation.md)
 - [A disk that slowed between two periods was slashed](deadlines/disk-slows-between-periods.md)
 - [A validator whose uplink was full moved no deadline](deadlines/full-uplink-moves-no-deadline.md)
-- [Heartbeats and the opening stream filled API uplinks that had sufficed for release 0.4.0](deadlines/heartbeats-fill-api-uplinks.md)
+- [Heartbeats and the opening stream filled API uplinks that had sufficed for release 0.4.0 (partly open)](deadlines/heartbeats-fill-api-uplinks.md)
 - [Joiners and new disks ended the pause of an outage](deadlines/new-validators-end-a-pause.md)
 - [Wrong slashes and delays that the pause rule leaves (open)](deadlines/open-limits-of-the-pause.md)
 - [An opening published the next period's seed](deadlines/opening-publishes-next-period-seed.md)
