@@ -29,3 +29,5 @@ An extent now needs no room while no extent has had a receipt since its last sen
 
 **Cost.** A session's first burst above 128 KiB takes one more round trip. A session leaves a validator that withholds an extent after up to 2.5 s instead of 350 ms. The fallback is unchanged.
 The limit is per session, so the sessions of a gateway still share only the [window per connection](../../connection-window.md).
+
+**A long path was taken for a queue.** The same model found that with the smaller first window, a third of 60 extents were missed at a round trip of 2 s. The window's target now grows with the lowest ping above 350 ms (`long_round_trip_is_no_queue`), and its script misses none.

@@ -29,8 +29,10 @@ Each needs a dial, unless the client holds a connection to all. A halt adds its 
 | Cold start, 25 validators: dials in 20 s | 164 with 30 validators | 42 |
 | Cold start, 100 validators: dials in 20 s; then a second | 270; 3.3 | 150; 1.3 |
 | Halt, 30 validators: connections | 15.4 | 3.9 |
-| Outage with pending evidence, 25 validators: dials a second | 13 | 1.4 |
+| Outage with pending evidence, 25 validators: dials a second | 13 | 1.4, but that part is undone |
 | After an outage, 50 validators: handshakes in 60 s | 59 | 11 |
 
 **Cost.** After a common fault, the first dial of a working validator can come up to about 5 s late instead of 1.6 s, unless it is the one that the client has used last. A sole reachable validator that was down during the first sweep is found within 90 s instead of 45.
-Pending evidence still polls every validator once when the fault ends.
+
+**The budget slashed daemons, and is undone for overdue evidence.** A model that had not written it let a daemon's link return to one of 16 validators, 70 rounds before a deadline. Three draws rarely hit that one, and 2 of 16 daemons were slashed, against none before.
+One free sweep when evidence becomes overdue still missed 3 of 12, probably because the estimate of the round is early. So overdue evidence dials as before, which is the known issue `overdue-redials`.

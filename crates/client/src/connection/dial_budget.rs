@@ -32,6 +32,8 @@ pub(crate) enum DialPriority {
 struct State {
     /// The validators whose last dial has failed, since the end of the last common fault.
     unreachable: BTreeSet<ValidatorId>,
+    /// Until this time, the foreground needs no token.
+    exempt_until: Instant,
     has_connected: bool,
     last_used: Option<ValidatorId>,
     next_token_at: Instant,
@@ -68,6 +70,7 @@ impl DialBudget {
     pub fn new(interval: Duration) -> Self {
         let state = State {
             unreachable: BTreeSet::new(),
+            exempt_until: Instant::now(),
             has_connected: false,
             last_used: None,
             next_token_at: Instant::now(),
@@ -78,6 +81,12 @@ impl DialBudget {
 
     pub fn has_common_fault(&self, committee: &Roster) -> bool {
         self.state.lock().has_common_fault(committee)
+    }
+
+    /// Exempts the foreground for two intervals. Call it while evidence is overdue: any validator can be
+    /// the only one that the fallback reaches, at any time before the deadline.
+    pub fn exempt_foreground(&self) {
+        self.state.lock().exempt_until = Instant::now() + 2 * self.interval;
     }
 
     /// Returns whether dials have failed, and none has succeeded yet.
@@ -96,6 +105,7 @@ impl DialBudget {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if state.has_connected && !state.unreachable.contains(&validator)
             || priority == DialPriority::Foreground && state.last_used == Some(validator)
+            || priority == DialPriority::Foreground && now < state.exempt_until
             || !state.has_common_fault(committee)
         {
             return true;

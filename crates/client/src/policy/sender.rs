@@ -334,7 +334,8 @@ impl Sender {
             let latency = now - attempt.sent_at;
             view.record_latency(now, latency, answer.certified.is_some());
             let link_latency = latency.saturating_sub(answer.get_evidence_delay().to_duration());
-            self.uplink.record_receipt(now, attempt, link_latency);
+            let lowest_ping = view.pings.first().map_or(Duration::ZERO, |lowest| lowest.0);
+            self.uplink.record_receipt(now, attempt, (link_latency, lowest_ping));
             if answer.certified.is_some() {
                 let latency = link_latency
                     .saturating_sub(copies::get_bounded_ping(context, attempt.validator));

@@ -208,6 +208,10 @@ impl Session {
         self.sender.set_uplink_limit(512 << 10);
     }
 
+    pub(crate) fn has_overdue_batch(&self) -> bool {
+        self.sender.has_overdue_batch()
+    }
+
     pub fn route(&self) -> &Route {
         &self.sender.route
     }

@@ -112,6 +112,9 @@ impl Driver {
             let (session, scheduled_tick) = &mut *state;
             let output = update(session, context);
             let (actions, timeout_at) = session.advance(context);
+            if session.has_overdue_batch() {
+                shared.connection_settings.dial_budget.exempt_foreground();
+            }
             self.set_needs_round_bound(session.needs_round_bound(context.view));
             let tick = get_next_tick(timeout_at.max(context.now));
             if tick < *scheduled_tick {

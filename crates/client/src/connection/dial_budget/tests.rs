@@ -88,3 +88,27 @@ async fn first_successful_redial_ends_the_fault_for_all_validators() {
         assert_eq!(budget.has_common_fault(committee), !expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn overdue_evidence_may_dial_every_validator() {
+    let chain = build_chain(&[Stake(1); 100]);
+    let committee = chain.latest_epoch().roster();
+    let budget = build_budget(committee, 99);
+    budget.exempt_foreground();
+    assert_eq!(list_dials(&budget, committee, Foreground, 2).await.len(), 4 * 100);
+    assert_eq!(list_dials(&budget, committee, Foreground, 10).await.len(), 20 + 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_overdue_evidence_redials_the_whole_committee_throughout_an_outage() {
+    let chain = build_chain(&[Stake(1); 100]);
+    let committee = chain.latest_epoch().roster();
+    let (budget, mut dial_count) = (build_budget(committee, 100), 0);
+    for _ in 0..100 {
+        budget.exempt_foreground();
+        dial_count = list_dials(&budget, committee, Foreground, 1).await.len();
+    }
+    proofledger_expected_failure::expect_failure("dials are admitted", || {
+        assert!(dial_count <= 3, "{dial_count} dials are admitted per interval after 160 s");
+    });
+}

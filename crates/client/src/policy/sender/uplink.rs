@@ -170,14 +170,21 @@ impl Uplink {
     }
 
     /// Records a receipt for `attempt`. `latency` excludes the validator's own queue.
-    pub fn record_receipt(&mut self, now: Duration, attempt: &Attempt, latency: Duration) {
+    pub fn record_receipt(
+        &mut self,
+        now: Duration,
+        attempt: &Attempt,
+        (latency, lowest_ping): (Duration, Duration),
+    ) {
         let Attempt { flight_bytes, sent_at, .. } = *attempt;
         (self.receipted_at, self.receipted_send_time) =
             (now, self.receipted_send_time.max(sent_at));
         if attempt.batch.is_large() {
             self.large_receipted_at = now;
         }
-        let gain = MAX_QUEUE_TIME.div_duration_f64(latency).min(16.0);
+        // A long path is no queue, and a new connection takes three round trips.
+        let path_delay = 3 * lowest_ping.saturating_sub(MIN_TIMEOUT);
+        let gain = (MAX_QUEUE_TIME + path_delay).div_duration_f64(latency).min(16.0);
         let sample =
             ((flight_bytes as f64 * gain) as usize).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
         for estimate in [&mut self.limit_bytes, &mut self.measured_bytes] {
@@ -199,4 +206,21 @@ fn limit_after_refusals_admits_one_more_batch_per_timeout() {
     assert!(uplink.has_room(MIN_TIMEOUT, batch));
     uplink.flight.total_bytes = MIN_LIMIT_BYTES;
     assert!(!uplink.has_room(MIN_TIMEOUT, batch));
+}
+
+#[test]
+fn long_round_trip_is_no_queue() {
+    let (mut uplink, ping) = (Uplink::default(), Duration::from_secs(2));
+    let attempt = Attempt {
+        validator: proofledger_types::ValidatorId(0),
+        batch: crate::policy::tests::build_proof_batch(),
+        is_delayed: false,
+        expects_certified_receipt: true,
+        id: 0,
+        sent_at: Duration::ZERO,
+        flight_bytes: INITIAL_LIMIT_BYTES,
+        is_budgeted_copy: false,
+    };
+    uplink.record_receipt(ping, &attempt, (ping, ping));
+    assert!(uplink.limit_bytes >= 2 * INITIAL_LIMIT_BYTES, "{}", uplink.limit_bytes);
 }
