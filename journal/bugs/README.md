@@ -353,6 +353,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 - [A backfill was late in random schedules](testing/backfill-late-in-random-schedules.md)
 - [A test of refusals lost its connection on a busy machine](testing/burst-of-refusals-on-a-busy-machine.md)
+- [The checks filled the disk](testing/checks-fill-the-disk.md)
 - [Simulator checks that had been eased after a failure](testing/eased-simulator-checks.md)
 - [Checks of the workloads had been eased, or had gaps](testing/eased-workload-checks.md)
 - [Five tests failed once under load](testing/five-tests-that-failed-under-load.md)
